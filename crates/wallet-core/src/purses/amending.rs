@@ -8,12 +8,13 @@ use quietmeter_protocol::{Epoch, FilingOutcome, Money};
 use rand::RngExt;
 
 use super::allowances::Changes;
+use super::closure::Pace;
 use super::jobs::Cause;
-use super::lanes::{Lane, Place};
+use super::lanes::{Lane, Place, keys};
 use super::note::{MOST, Tip, lane_of};
 use super::pace::{Backoff, Progress};
-use super::pages::{Gate, Listed, Listing, Sheet, TEXT_BYTES, leaf_bytes};
-use super::payouts::Reference;
+use super::pages::{Gate, Listed, Listing, Reference, Sheet, TEXT_BYTES, leaf_bytes};
+use super::repair::Sign;
 use super::search::Subject;
 use super::spend::Filing;
 use super::{Key, Mark, PageId, Paper, Purpose, PurseId, Purses, Totals, limits};
@@ -79,7 +80,7 @@ impl Purses {
             lanes * limits::TIP_BYTES
                 + 80 * listing.purses.len()
                 + 12 * listing.gates.len()
-                + self.common.annex.bytes()
+                + self.common.repair.bytes()
                 + listing.bytes(),
         ) + self.overflow_cost()
     }
@@ -98,8 +99,8 @@ impl Purses {
         let moving = moving.max(turning);
         let moving = moving.max(self.tend_allowances(moving));
         // Closings that end together share a page.
-        let has_closed = self.closings.values().any(|it| it.is_finished)
-            && !self.closings.values().any(|it| it.is_under_way);
+        let has_closed = self.closings.values().any(|it| it.is_finished())
+            && !self.closings.values().any(|it| it.pace == Pace::UnderWay);
         // A page would be out of date at once, so it waits until the spends have cost as much as it does.
         let is_early = turning == Progress::Working
             && u64::from(self.common.spends) * self.scene.cost(0) < self.common_page_cost();
@@ -134,12 +135,12 @@ impl Purses {
     fn fitting_arrivals(&self, mut bytes: usize) -> (Vec<(TicketId, Money)>, bool) {
         let lanes = |it: &(TicketId, Money)| self.lanes.at(Place::Arriving(it.0, it.1));
         let mut arrivals = self.arrivals();
-        arrivals.retain(|it| lanes(it).all(|(_, it)| self.may_be_listed(it)));
+        arrivals.retain(|it| lanes(it).all(|it| self.may_be_listed(it)));
         // A crossing waits for what comes from an allowance.
         arrivals.sort_by_key(|it| (it.0.index() == 0, Reverse(it.1)));
         let (all, listed) = (arrivals.len(), self.common.listing.leaves.len());
         let payers = arrivals.iter().flat_map(lanes).chain(self.lanes.at(Place::Common));
-        let (richest, mut leaves) = (payers.map(|it| it.1.value()).max().unwrap_or(0), listed);
+        let (richest, mut leaves) = (payers.map(Lane::value).max().unwrap_or(0), listed);
         arrivals.retain(|it| {
             let more = lanes(it).count() * limits::TIP_BYTES + leaf_bytes(it.0, it.1);
             let fits = match it.0.index() {
@@ -164,8 +165,8 @@ impl Purses {
             return Progress::Done;
         }
         let schedule = self.scene.schedule.clone();
-        let generation = |lane: &Lane| schedule.of(lane.tip.born());
-        for it in BTreeSet::from_iter(self.lanes.at(Place::Common).map(|it| generation(it.1))) {
+        let generation = |lane: &Lane| schedule.of(lane.born());
+        for it in BTreeSet::from_iter(self.lanes.at(Place::Common).map(generation)) {
             self.merge_all(Place::Common, |lane| generation(lane) == it);
         }
         let mut merges = self.jobs.built_ins().filter(|it| it.1.purpose == Purpose::Merge);
@@ -173,7 +174,7 @@ impl Purses {
     }
 
     fn may_be_listed(&self, lane: &Lane) -> bool {
-        self.scene.is_alive(lane.tip.born()) && !lane.needs_entering() && !self.is_unfunded(lane)
+        self.scene.is_alive(lane.born()) && !lane.needs_entering() && !self.is_unfunded(lane)
     }
 
     /// Spends the entries that pay for no page. They take nothing else with them.
@@ -181,13 +182,13 @@ impl Purses {
         let arriving =
             self.arrivals().into_iter().map(|(deposit, leaf)| Place::Arriving(deposit, leaf));
         let lanes = arriving.chain([Place::Common]).flat_map(|place| self.lanes.at(place));
-        let entries = lanes.filter(|(_, it)| {
+        let entries = lanes.filter(|it| {
             (it.needs_entering() || it.place == Place::Common && it.tip.is_entry())
                 && self.scene.is_worth_moving(&it.tip)
                 && !self.is_unfunded(it)
         });
         let mut progress = Progress::Done;
-        for key in Vec::from_iter(entries.map(|(key, _)| key)) {
+        for key in keys(entries) {
             let value = self.lanes[key].value();
             if self.lanes[key].is_free(&self.scene) {
                 match (value.div_ceil(MOST) as usize).next_power_of_two() {
@@ -278,7 +279,7 @@ impl Purses {
             Amendment { lineage, spends: self.common.spends, needs_gates, ..Amendment::default() };
         let purses = &self.common.listing.purses;
         let (mut bytes, mut closed) = (self.sheet_bytes(), Vec::new());
-        for (purse, _) in self.closings.iter().filter(|(_, it)| it.is_finished) {
+        for (purse, _) in self.closings.iter().filter(|(_, it)| it.is_finished()) {
             let rest = self.rest_of(*purse, number);
             let lanes = self.lanes.sum(Place::Returning(*purse)).lanes
                 + rest.as_ref().map_or(0, Listed::lanes);
@@ -292,7 +293,7 @@ impl Purses {
         let deposits = self.fitting_arrivals(bytes).0;
         let returning = closed.iter().map(|it| Place::Returning(it.0));
         for place in returning.chain(deposits.iter().map(|it| Place::Arriving(it.0, it.1))) {
-            amendment.lanes.extend(self.lanes.at(place).map(|(_, it)| (place, it.tip.clone())));
+            amendment.lanes.extend(self.lanes.at(place).map(|it| (place, it.tip.clone())));
         }
         let kept = closed.iter().filter(|it| it.1.is_some() && self.keeps_its_rest(it.0));
         let going_on = kept.map(|it| self.closings[&it.0].key).collect();
@@ -367,9 +368,9 @@ impl Purses {
             Place::Held(_) => lane.is_head().then_some(0),
             Place::Closing(_) | Place::Payout | Place::Loose | Place::Stray => None,
         };
-        let able = self.lanes.iter().filter(|(_, it)| it.value() >= cost && self.may_be_listed(it));
-        let able = able.filter(|(_, it)| !self.would_waste_a_gate(it, cost));
-        let able = Vec::from_iter(able.filter_map(|(key, it)| Some((rank(it)?, it.value(), key))));
+        let able = self.lanes.iter().filter(|it| it.value() >= cost && self.may_be_listed(it));
+        let able = able.filter(|it| !self.would_waste_a_gate(it, cost));
+        let able = Vec::from_iter(able.filter_map(|it| Some((rank(it)?, it.value(), it.key))));
         let free = able.iter().filter(|it| self.lanes[it.2].is_free(&self.scene)).max();
         free.map(|it| it.2)
             .ok_or_else(|| able.iter().map(|it| self.progress_of(&self.lanes[it.2])).max())
@@ -432,20 +433,20 @@ impl Purses {
         let spends = common.spends.saturating_sub(amendment.spends)
             + u32::from(amendment.is_paid_by_a_new_lane);
         (common.listing, common.spends, common.paged_oldest) = (listing, spends, oldest);
-        self.was_paged(Place::Common);
+        self.mind(Sign::Paged(Place::Common));
         if number == 0 {
             self.saw_page_0(epoch, oldest);
         }
         for (place, tip) in amendment.lanes {
-            let is_it = |lane: &Lane| {
+            let is_it = |lane: &&Lane| {
                 matches!(place, Place::Arriving(..))
                     || lane_of(lane.ticket()) == lane_of(tip.ticket())
             };
-            let keys = Vec::from_iter(self.lanes.at(place).filter(|it| is_it(it.1)).map(|it| it.0));
-            keys.into_iter()
-                .for_each(|key| self.lanes.edit(key, |lane| lane.place = Place::Common));
+            for key in keys(self.lanes.at(place).filter(is_it)) {
+                self.lanes.move_to(key, Place::Common);
+            }
             // Another closer of its purse may have paid for a page from it.
-            let is_shared = matches!(place, Place::Returning(it) if self.closings.get(&it).is_some_and(|it| !it.is_own));
+            let is_shared = matches!(place, Place::Returning(it) if self.closings.get(&it).is_some_and(|it| !it.is_own()));
             self.lanes.find(tip.ticket()).filter(|_| is_shared).inspect(|key| self.doubt(*key));
             // Its closing may have been given up meanwhile.
             if self.lanes.head_of(lane_of(tip.ticket()), Place::Common).is_none()

@@ -2,13 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use quietmeter_protocol::Nullifier;
+use quietmeter_protocol::{Epoch, Nullifier};
 use serde::{Deserialize, Serialize};
 
-use super::pages::Listing;
-use super::stored::encode;
-use super::strays::Half;
-use super::{Note, Purses, limits};
+use super::encoding::encode;
+use super::{Note, PurseId, limits};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Annex {
@@ -16,6 +14,15 @@ pub(super) struct Annex {
     pub delivered: Vec<(u64, Note)>,
     /// The merges that have not been followed whole, by their sources (F23).
     pub halves: BTreeMap<Nullifier, Half>,
+}
+
+/// One end of a merge whose other end has not been met.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Half {
+    pub purse: Option<PurseId>,
+    pub epoch: Epoch,
+    /// What its source has sent, less what has been made up for. `None` if only its target was met.
+    pub sent: Option<u64>,
 }
 
 impl Annex {
@@ -26,25 +33,5 @@ impl Annex {
 
     pub fn into_text(self) -> Vec<u8> {
         if self == Self::default() { Vec::new() } else { encode(&self) }
-    }
-}
-
-impl Purses {
-    /// That of a page with this `listing`. The closing of a purse that has no rest begins anew, and meets all again.
-    pub(super) fn annex_for(&self, listing: &Listing) -> Box<Annex> {
-        let Annex { mut delivered, halves } = self.common.annex.clone();
-        delivered.retain(|it| listing.allowances.has_key(it.0) && self.scene.is_alive(it.1.born));
-        let is_drawn = |purse| listing.purses.get(&purse).is_some_and(|it| it.basis().is_none());
-        let matters = |it: &Half| self.scene.is_alive(it.epoch) && !it.purse.is_some_and(is_drawn);
-        let halves = halves.into_iter().filter(|it| matters(&it.1)).take(limits::STRAYS).collect();
-        Box::new(Annex { delivered, halves })
-    }
-
-    /// Takes in that of a newer page, once the closings that it has overtaken are gone.
-    pub(super) fn adopt_annex(&mut self, Annex { delivered, mut halves }: Annex) {
-        delivered.iter().for_each(|(key, note)| self.keep_delivered(*key, note));
-        let is_closing = |it: &Half| it.purse.is_some_and(|it| self.closings.contains_key(&it));
-        halves.extend(self.common.annex.halves.iter().filter(|it| is_closing(it.1)));
-        self.edit_common().annex.halves = halves;
     }
 }

@@ -48,7 +48,7 @@ pub enum Closing {
     Gone,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Call {
     pub demand: Demand,
     pub since: Millis,
@@ -145,10 +145,7 @@ impl Purses {
         self.release(id, now);
         let (since, tick) = first.unwrap_or_else(|| (now, self.tick()));
         let (reserve, digest) = (demand.tier, demand.digest);
-        self.calls.all.insert(
-            id,
-            Call { demand, since, tick, reserve, need: None, lane: None, closed_own: 0 },
-        );
+        self.calls.all.insert(id, Call { demand, since, tick, ..Call::default() });
         // With a base fee to spare, the lane can still be cancelled whatever the call is charged.
         let need = reserve.nanos() + self.scene.cost(0);
         self.calls.enqueue(id, reserve, need);
@@ -253,7 +250,7 @@ impl Purses {
         self.now = now;
         let key = self.lane_of_call(id)?;
         let (lane, fee) = (&self.lanes[key], self.scene.cost(0));
-        let can_pay = lane.value() >= fee && self.scene.is_alive(lane.tip.born());
+        let can_pay = lane.value() >= fee && self.scene.is_alive(lane.born());
         can_pay.then(|| self.draft(key, Purpose::Cancel, fee, None))
     }
 
@@ -265,16 +262,7 @@ impl Purses {
         if self.lanes[key].is_busy() {
             return Closing::Busy;
         }
-        let (demand, tick) = (Demand::default(), self.tick());
-        let call = Call {
-            demand,
-            since: now,
-            tick,
-            reserve: Money::ZERO,
-            need: None,
-            lane: Some(key),
-            closed_own: 0,
-        };
+        let call = Call { since: now, tick: self.tick(), lane: Some(key), ..Call::default() };
         self.calls.all.insert(id, call);
         self.lanes.touch(key, |live| live.call = Some(id));
         if let Some(draft) = self.close(id, now) {

@@ -3,111 +3,35 @@
 use std::collections::BTreeSet;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::Epoch;
-use serde::{Deserialize, Serialize};
 
+use super::closure::{Closure, Pace, Stage};
 use super::goals::Wish;
 use super::held::calls_per_page;
 use super::jobs::{Cause, Task};
 use super::lanes::{Lane, Place};
 use super::note::{Tip, lane_of};
-use super::pace::{Backoff, Progress};
-use super::pages::{Listed, Start, Text};
+use super::pace::Progress;
+use super::pages::{Listed, Start};
+use super::repair::Sign;
 use super::search::Subject;
-use super::{Effect, Key, Mark, Notes, Purpose, PurseId, Purses, Scene, Tick, limits};
-use crate::elapsed;
-
-/// A closing that is under way. Any number of devices may close one purse at once.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Closure {
-    /// The page that listed the rest which it began from, if it did.
-    pub basis: Option<u64>,
-    /// When it began.
-    epoch: Epoch,
-    /// It began from what this device knew as the holder.
-    pub is_own: bool,
-    stage: Stage,
-    /// The calls of other copies that it has looked up, and the most lanes that it has had.
-    walked: u32,
-    lanes: u32,
-    #[serde(skip)]
-    pub key: Key,
-    /// All that can be moved has been, and a page can say so.
-    #[serde(skip)]
-    pub is_finished: bool,
-    #[serde(skip)]
-    pub is_under_way: bool,
-    #[serde(skip)]
-    pub pause: Backoff,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Stage {
-    /// Searching for its newest page.
-    Find,
-    /// Looking up its draw, since it has no page.
-    Seed,
-    /// Spending its head, so that its holder files no more pages. So many more of the head's spends can be
-    /// met before a later page is to be expected.
-    Stop(i8),
-    /// Searching again, so as to look up as few calls as can be.
-    FindAgain,
-    /// Following and merging its lanes.
-    Sweep,
-}
-
-impl Closure {
-    /// Until then a page may replace its lanes.
-    pub fn is_sweeping(&self) -> bool {
-        self.stage == Stage::Sweep
-    }
-}
-
-/// The lanes of a page, but for those that had expired before it was filed.
-fn unexpired(tips: &[Tip], scene: &Scene) -> Vec<Tip> {
-    let filed = tips.iter().map(Tip::born).max().unwrap_or(0);
-    tips.iter().filter(|it| it.born().saturating_add(scene.lifetime) >= filed).cloned().collect()
-}
+use super::{Key, Mark, Notes, Purpose, PurseId, Purses};
 
 impl Purses {
-    /// The purses that this device neither holds nor is closing.
-    pub(super) fn others(&self) -> impl Iterator<Item = (PurseId, &Listed)> {
-        let all = self.common.listing.purses.iter().map(|(id, listed)| (*id, listed));
-        all.filter(|(id, _)| !self.held.contains_key(id) && !self.closings.contains_key(id))
-    }
-
-    /// Whether the driver has lately taken over the wallet's free slots, whose purses need no closing.
-    pub(super) fn has_adopted(&mut self) -> bool {
-        let has = self.adopted_at.is_some_and(|at| elapsed(at, self.now) < limits::SLOT_MEMORY);
-        if !has && !self.jobs.chores().any(|task| matches!(task, Task::Adopt)) {
-            let job = self.start(Task::Adopt);
-            self.effects.push(Effect::WantsMore { job });
-        }
-        has
-    }
-
-    fn begin_closing(&mut self, purse: PurseId, basis: Option<u64>, is_own: bool, stage: Stage) {
-        let (epoch, key, pause) = (self.scene.epoch, self.new_key(), Backoff::default());
-        let closure = Closure {
-            basis,
-            epoch,
-            is_own,
-            stage,
-            walked: 0,
-            lanes: 0,
-            key,
-            is_finished: false,
-            is_under_way: true,
-            pause,
-        };
-        self.closings.insert(purse, closure);
+    fn begin_closing(&mut self, purse: PurseId, basis: Option<u64>, stage: Stage) {
+        assert!(!self.held.contains_key(&purse), "no call is paid from a purse that is closing");
+        let (epoch, key, pace) = (self.scene.epoch, self.new_key(), Pace::UnderWay);
+        self.closings.insert(purse, Closure { basis, epoch, key, pace, ..Closure::default() });
         self.set_stage(purse, stage);
     }
 
-    fn set_stage(&mut self, purse: PurseId, stage: Stage) {
+    fn edit_closure(&mut self, purse: PurseId) -> &mut Closure {
         let closure = self.closings.get_mut(&purse).expect("it is being closed");
-        closure.stage = stage;
         self.dirty.insert(closure.key, Some(purse));
+        closure
+    }
+
+    fn set_stage(&mut self, purse: PurseId, stage: Stage) {
+        self.edit_closure(purse).stage = stage;
         if matches!(stage, Stage::Find | Stage::FindAgain) {
             self.search(Subject::Purse(purse));
         }
@@ -119,32 +43,31 @@ impl Purses {
     pub(super) fn close_own(&mut self, purse: PurseId) {
         self.let_go(purse);
         for key in self.lanes.keys_at(Place::Held(purse)) {
-            self.lanes.edit(key, |lane| lane.place = Place::Closing(purse));
+            self.lanes.move_to(key, Place::Closing(purse));
         }
-        self.begin_closing(purse, None, true, Stage::Sweep);
+        self.begin_closing(purse, None, Stage::Own);
     }
 
     /// For an own closing with an expired lane. This copy may be old, and the store may have forgotten how the
     /// money moved on. So its lanes count only if the purse turns out to have no page.
     pub(super) fn distrust(&mut self, purse: PurseId) {
-        let closure = self.closings.get_mut(&purse).expect("it is being closed");
         // The purse's pages are older than its rest, and lead to money that has left it.
-        if closure.basis.is_some() {
+        if self.closings[&purse].basis.is_some() {
             return self.discard(purse);
         }
-        (closure.is_own, closure.epoch) = (false, self.scene.epoch);
+        self.edit_closure(purse).epoch = self.scene.epoch;
         self.set_stage(purse, Stage::Find);
     }
 
     /// Whether a closing's lanes say how much is in its purse. Half followed, they may lack a transfer.
     pub(super) fn knows_all_of(&self, purse: PurseId) -> bool {
         let Some(closure) = self.closings.get(&purse) else { return false };
-        let mut lanes = self.lanes.at(Place::Closing(purse)).map(|it| it.1);
-        let is_alive = |lane: &Lane| self.scene.is_alive(lane.tip.born());
+        let mut lanes = self.lanes.at(Place::Closing(purse));
+        let is_alive = |lane: &Lane| self.scene.is_alive(lane.born());
         let is_followed =
             |lane: &Lane| (!lane.is_unchecked || lane.live.is_running) && !self.is_tracing(lane);
         match closure.stage {
-            Stage::Sweep if closure.is_own => lanes.all(is_alive),
+            Stage::Own => lanes.all(is_alive),
             Stage::Sweep => {
                 lanes.all(is_followed) && self.unchecked_returns(purse).next().is_none()
             }
@@ -154,14 +77,14 @@ impl Purses {
     }
 
     /// What another closer has moved out of a purse. It may have paid for pages that list nothing.
-    fn unchecked_returns(&self, purse: PurseId) -> impl Iterator<Item = (Key, &Lane)> {
+    fn unchecked_returns(&self, purse: PurseId) -> impl Iterator<Item = &Lane> {
         let lanes = self.lanes.at(Place::Returning(purse));
-        lanes.filter(|it| it.1.is_unchecked && it.1.attempts.is_empty())
+        lanes.filter(|it| it.is_unchecked && it.attempts.is_empty())
     }
 
     pub(super) fn lapsed_lanes(&self, purse: PurseId) -> impl Iterator<Item = &Lane> {
-        let lanes = self.lanes.at(Place::Closing(purse)).map(|it| it.1);
-        lanes.filter(|it| !self.scene.is_alive(it.tip.born()))
+        let lanes = self.lanes.at(Place::Closing(purse));
+        lanes.filter(|it| !self.scene.is_alive(it.born()))
     }
 
     /// What a closing has found and not yet put on a page, if it knows.
@@ -185,25 +108,18 @@ impl Purses {
     }
 
     pub(super) fn close_other(&mut self, purse: PurseId) {
-        match self.common.listing.purses[&purse].start.clone() {
+        let listed = &self.common.listing.purses[&purse];
+        match listed.start.clone() {
             Start::Rest(page, tips) if !planted!(self, ReadsARestsOldPages) => {
-                self.begin_closing(purse, Some(page), false, Stage::Sweep);
+                self.begin_closing(purse, Some(page), Stage::Sweep);
                 self.open_lanes(purse, tips);
             }
-            _ => self.begin_closing(
-                purse,
-                self.common.listing.purses[&purse].basis(),
-                false,
-                Stage::Find,
-            ),
+            _ => self.begin_closing(purse, listed.basis(), Stage::Find),
         }
     }
 
     fn open_lanes(&mut self, purse: PurseId, tips: Vec<Tip>) {
-        // A later page may have both ends of a merge behind it.
-        if self.common.listing.purses.get(&purse).is_some_and(|it| it.basis().is_none()) {
-            self.edit_common().annex.halves.retain(|_, it| it.purse != Some(purse));
-        }
+        self.mind(Sign::FollowedAnew(purse));
         self.abandon(Place::Closing(purse));
         self.abandon(Place::Returning(purse));
         tips.into_iter().for_each(|tip| _ = self.put(Place::Closing(purse), tip, false));
@@ -220,8 +136,8 @@ impl Purses {
 
     /// Whether a closing goes on once a page has listed its rest. Only this device knows what its calls there cost.
     pub(super) fn keeps_its_rest(&self, purse: PurseId) -> bool {
-        let has_a_spend = self.lanes.at(Place::Closing(purse)).any(|it| !it.1.attempts.is_empty());
-        (self.closings[&purse].is_own || has_a_spend) && !planted!(self, ForgetsItsRest)
+        let has_a_spend = self.lanes.at(Place::Closing(purse)).any(|it| !it.attempts.is_empty());
+        (self.closings[&purse].is_own() || has_a_spend) && !planted!(self, ForgetsItsRest)
     }
 
     /// For when this device's page has listed what a closing moved. The closings with these keys go on.
@@ -234,13 +150,18 @@ impl Purses {
             false => self.discard(purse),
         }
         self.lose(purse);
-        self.surveyed.remove(&purse);
+        self.others.surveyed.remove(&purse);
     }
 
     fn go_on_from_rest(&mut self, purse: PurseId) {
-        let closure = self.closings.get_mut(&purse).expect("it is being closed");
-        (closure.basis, closure.is_finished) = (self.common.listing.purses[&purse].basis(), false);
-        self.set_stage(purse, Stage::Sweep);
+        let basis = self.common.listing.purses[&purse].basis();
+        let closure = self.edit_closure(purse);
+        let stage = if closure.is_own() { Stage::Own } else { Stage::Sweep };
+        closure.basis = basis;
+        if closure.is_finished() {
+            closure.pace = Pace::HeldUp;
+        }
+        self.set_stage(purse, stage);
     }
 
     /// For when a page that was read lists a closing's purse anew, or no more. It may be this device's own page,
@@ -250,16 +171,16 @@ impl Purses {
         let Some(Listed { start: Start::Rest(_, tips), .. }) = listed else {
             return self.discard(purse);
         };
-        let own = BTreeSet::from_iter(self.lanes.at(Place::Closing(purse)).map(|it| it.1.ticket()));
+        let own = BTreeSet::from_iter(self.lanes.at(Place::Closing(purse)).map(|it| it.ticket()));
         let is_here =
             |it: TicketId| own.contains(&it) || it.next().is_some_and(|it| own.contains(&it));
         let is_taken_in =
             |lane: &Lane| common.iter().any(|it| lane_of(it.ticket()) == lane_of(lane.ticket()));
         // A move that the page lacks is found only by following the rest from its start.
-        if self.closings[&purse].is_own
+        if self.closings[&purse].is_own()
             && own.len() == tips.len()
             && tips.iter().map(Tip::ticket).all(is_here)
-            && self.lanes.at(Place::Returning(purse)).all(|it| is_taken_in(it.1))
+            && self.lanes.at(Place::Returning(purse)).all(is_taken_in)
         {
             self.abandon(Place::Returning(purse));
             self.go_on_from_rest(purse);
@@ -269,47 +190,10 @@ impl Purses {
         }
     }
 
-    /// Reads the newest page of another's purse, unless that has been done `since` then.
-    pub(super) fn survey(&mut self, purse: PurseId, since: Tick) -> Progress {
-        let has_pages = self.common.listing.purses[&purse].basis().is_none();
-        let is_due = has_pages && self.surveyed.get(&purse).is_none_or(|began| *began < since);
-        if is_due
-            && !self.searches.contains_key(&Subject::Purse(purse))
-            && self.searches.len() < limits::LOOKS
-        {
-            self.search(Subject::Purse(purse));
-        }
-        Progress::working_if(is_due)
-    }
-
-    /// Takes in the end of a search for a purse's newest page.
-    pub(super) fn purse_found(&mut self, purse: PurseId, text: Option<Text>, began: Tick) {
-        let tips = if let Some(Text::Purse(tips)) = text { Some(tips) } else { None };
-        self.surveyed.insert(purse, began);
-        if self.is_counting() {
-            self.count_from(purse, tips.as_ref().map(|it| unexpired(it, &self.scene)).as_deref());
-        }
-        let (scene, has_lanes) = (self.scene.clone(), self.has_lanes(purse));
-        let is_closing = self.closings.contains_key(&purse);
-        let Some(listed) = self.edit_common().listing.purses.get_mut(&purse) else {
-            return self.discard(purse);
-        };
-        if let Some(tips) = tips.as_ref().filter(|_| listed.basis().is_none()) {
-            let alive = unexpired(tips, &scene);
-            let [all, most] =
-                [tips, &alive].map(|it| listed.most.min(it.iter().map(Tip::value).sum()));
-            let worthy = alive.iter().filter(|tip| tip.value() > scene.merge_cost());
-            listed.fresh = worthy.map(Tip::born).min().unwrap_or(0).max(listed.fresh);
-            // A closing writes them off lane by lane.
-            let expired = if is_closing { 0 } else { all - most };
-            listed.most = all - expired;
-            self.report_loss(purse, expired, 0, 0);
-        } else if listed.basis().is_none() && scene.is_beyond_recall(listed.born) && !has_lanes {
-            let expired = std::mem::take(&mut listed.most);
-            self.report_loss(purse, expired, 0, 0);
-        }
+    /// Takes in the `tips` of a purse's newest page, if a closing has searched for that.
+    pub(super) fn closing_found(&mut self, purse: PurseId, tips: Option<Vec<Tip>>) {
         match (self.closings.get(&purse).map(|it| it.stage), tips) {
-            (Some(Stage::Find), None) if has_lanes => {
+            (Some(Stage::Find), None) if self.has_lanes(purse) => {
                 self.doubt_all(Place::Closing(purse));
                 self.set_stage(purse, Stage::Stop(0));
             }
@@ -318,10 +202,8 @@ impl Purses {
             (Some(stage @ (Stage::Find | Stage::FindAgain)), Some(tips)) => {
                 self.open_lanes(purse, tips);
                 // A page lists the head as it was before it paid for that page.
-                self.set_stage(
-                    purse,
-                    if stage == Stage::Find { Stage::Stop(1) } else { Stage::Sweep },
-                );
+                let next = if stage == Stage::Find { Stage::Stop(1) } else { Stage::Sweep };
+                self.set_stage(purse, next);
             }
             _ => {}
         }
@@ -361,7 +243,9 @@ impl Purses {
         let Place::Closing(purse) = lane.place else { return true };
         match self.closings[&purse].stage {
             Stage::Stop(_) => lane.is_head() && self.may_pay(),
-            Stage::Sweep => self.may_pay() && !self.is_withheld(purse) || !lane.attempts.is_empty(),
+            Stage::Sweep | Stage::Own => {
+                self.may_pay() && !self.is_withheld(purse) || !lane.attempts.is_empty()
+            }
             _ => false,
         }
     }
@@ -379,10 +263,8 @@ impl Purses {
 
     pub(super) fn count_walk(&mut self, purse: PurseId) {
         let lanes = self.lanes.sum(Place::Closing(purse)).lanes as u32;
-        if let Some(closure) = self.closings.get_mut(&purse) {
-            (closure.walked, closure.lanes) = (closure.walked + 1, closure.lanes.max(lanes));
-            self.dirty.insert(closure.key, Some(purse));
-        }
+        let closure = self.edit_closure(purse);
+        (closure.walked, closure.lanes) = (closure.walked + 1, closure.lanes.max(lanes));
     }
 
     /// For each spend that is followed in a closing. False if that has ended it.
@@ -393,10 +275,9 @@ impl Purses {
         is_foreign: bool,
         has_won: bool,
     ) -> bool {
-        let Closure { is_own, stage, .. } = self.closings[&purse];
-        match stage {
+        match self.closings[&purse].stage {
             // Another copy may have gone far, and its pages spare the walk.
-            _ if is_own && is_foreign => self.discard(purse),
+            Stage::Own if is_foreign => self.discard(purse),
             Stage::Stop(spare) if is_head && has_won => self.stopped(purse, spare),
             Stage::Stop(spare) if is_head => {
                 self.set_stage(purse, Stage::Stop(spare.saturating_sub(1)))
@@ -417,12 +298,15 @@ impl Purses {
             let (progress, is_finished) = self.advance_closing(purse);
             let is_stuck =
                 |it: &Closure| it.pause.is_on() || self.is_search_stuck(Subject::Purse(purse));
-            let is_under_way = !is_finished
-                && progress == Progress::Working
+            let is_under_way = progress == Progress::Working
                 && self.closings.get(&purse).is_some_and(|it| !is_stuck(it))
-                && !self.lanes.at(Place::Closing(purse)).any(|it| self.is_stuck(it.1));
+                && !self.lanes.at(Place::Closing(purse)).any(|it| self.is_stuck(it));
             if let Some(closure) = self.closings.get_mut(&purse) {
-                (closure.is_finished, closure.is_under_way) = (is_finished, is_under_way);
+                closure.pace = match (is_finished, is_under_way) {
+                    (true, _) => Pace::Finished,
+                    (_, true) => Pace::UnderWay,
+                    _ => Pace::HeldUp,
+                };
             }
             all = all.max(progress);
         }
@@ -437,24 +321,26 @@ impl Purses {
     }
 
     fn advance_closing(&mut self, purse: PurseId) -> (Progress, bool) {
-        let (Closure { basis, epoch, is_own, stage, pause, .. }, place) =
+        let (Closure { basis, epoch, stage, pause, .. }, place) =
             (self.closings[&purse], Place::Closing(purse));
         // What it began from may be so old that the store has forgotten how the money moved on.
-        let has_expired = self.lanes.at(place).any(|it| !self.scene.is_alive(it.1.tip.born()));
+        let has_expired = self.lanes.at(place).any(|it| !self.scene.is_alive(it.born()));
         let is_old = self.scene.epoch > epoch.saturating_add(2 * self.scene.period_length());
         let listed = self.common.listing.purses.get(&purse);
         let is_listed = listed.map(Listed::basis) == Some(basis);
-        if is_own && has_expired && !planted!(self, TrustsAnOldCopy) {
+        if stage == Stage::Own && has_expired && !planted!(self, TrustsAnOldCopy) {
             self.distrust(purse);
             return (Progress::Working, false);
         }
-        if !is_own && is_old || !is_listed && self.is_caught_up() {
+        if stage != Stage::Own && is_old || !is_listed && self.is_caught_up() {
             self.discard(purse);
             return (Progress::Working, false);
         }
         match (stage, listed.map(|it| (it.born, &it.start))) {
-            (Stage::Sweep, _) if self.is_withheld(purse) => return (Progress::Done, false),
-            (Stage::Sweep, _) => {
+            (Stage::Sweep | Stage::Own, _) if self.is_withheld(purse) => {
+                return (Progress::Done, false);
+            }
+            (Stage::Sweep | Stage::Own, _) => {
                 let (progress, is_finished) = self.sweep(purse);
                 return (progress.max(Progress::working_if(!is_listed)), is_finished && is_listed);
             }
@@ -491,7 +377,7 @@ impl Purses {
     fn sweep(&mut self, purse: PurseId) -> (Progress, bool) {
         let place = Place::Closing(purse);
         self.merge_all(place, |_| true);
-        let lanes = || self.lanes.at(place).chain(self.unchecked_returns(purse)).map(|it| it.1);
+        let lanes = || self.lanes.at(place).chain(self.unchecked_returns(purse));
         if lanes().any(|it| self.progress_of(it) == Progress::Working && !self.is_stuck(it)) {
             return (Progress::Working, false);
         }
@@ -501,8 +387,8 @@ impl Purses {
             && left == Progress::Blocked
             && self.calls.waiting() == 0
             && self.wishes.is_empty();
-        let movable = self.lanes.at(place).find(|it| it.1.is_movable(&self.scene) && !can_wait);
-        if let Some((key, value)) = movable.map(|(key, lane)| (key, lane.value())) {
+        let movable = self.lanes.at(place).find(|it| it.is_movable(&self.scene) && !can_wait);
+        if let Some((key, value)) = movable.map(|lane| (lane.key, lane.value())) {
             self.split(key, Purpose::Return, (1, value - self.scene.cost(1)), Mark::Common);
             return (Progress::Working, false);
         }
@@ -519,11 +405,11 @@ impl Purses {
 
     /// What takes the place of a finished closing's purse on this page. `None` if only dust is left.
     pub(super) fn rest_of(&self, purse: PurseId, page: u64) -> Option<Listed> {
-        let (scene, lanes) = (&self.scene, || self.lanes.at(Place::Closing(purse)).map(|it| it.1));
+        let (scene, lanes) = (&self.scene, || self.lanes.at(Place::Closing(purse)));
         if lanes().all(|it| self.is_dust(it)) || planted!(self, DropsABusyLane) {
             return None;
         }
-        let counts = |lane: &&Lane| !lane.is_still() || scene.is_alive(lane.tip.born());
+        let counts = |lane: &&Lane| !lane.is_still() || scene.is_alive(lane.born());
         let returned = self.lanes.sum(Place::Returning(purse)).value;
         let most = match self.common.listing.purses.get(&purse) {
             // A lane that is not followed to its end may have been sent more.

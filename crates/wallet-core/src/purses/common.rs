@@ -7,22 +7,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Epoch, Money};
+use quietmeter_protocol::{Epoch, Money, Voucher};
 use serde::{Deserialize, Serialize};
 
-use super::annex::Annex;
+use super::crossing::Noticed;
 use super::lanes::{Lane, Place};
-use super::mending::Audit;
 use super::note::Tip;
 use super::pace::{Backoff, Progress};
-use super::pages::{Listed, Listing, Sheet, Text};
-use super::payouts::Heard;
+use super::pages::{Listed, Listing, Paid, Sheet, Text};
+use super::repair::{Repair, Sign};
 use super::search::Found;
 use super::spend::Own;
-use super::stored::COMMON;
-use super::strays::Stray;
-use super::{Effect, Funds, Note, Opening, PageId, PurseId, Purses, Tick, Unrenewed};
-use crate::Millis;
+use super::{Effect, Funds, Key, Note, Opening, PageId, PurseId, Purses, Tick, Unrenewed};
+
+/// The key of the common purse's record.
+pub(super) const COMMON: Key = 0;
 
 /// A deposit whose money is in a generation of notes.
 #[derive(Clone, Debug)]
@@ -64,16 +63,19 @@ pub(super) struct Common {
     /// The base fee that this device last paid.
     pub paid_fee: Money,
     pub heard: BTreeMap<PurseId, Heard>,
-    /// This and the next two are saved after the rest.
+    /// It is saved after the rest.
     #[serde(skip)]
-    pub annex: Annex,
-    #[serde(skip)]
-    pub strays: Vec<Stray>,
-    /// The purses that have been drawn or had a merge since `renew` last filed their pages (F22).
-    #[serde(skip)]
-    pub fragile: BTreeSet<Place>,
+    pub repair: Repair,
     #[serde(skip)]
     pub live: Live,
+}
+
+/// What this device has itself heard of a payout. A page that it takes over may know less.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Heard {
+    pub amount: Money,
+    pub paid: Option<Paid>,
+    pub vouchers: Vec<Voucher>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -87,8 +89,7 @@ pub(super) struct Live {
     pub fell_behind: Tick,
     /// The period whose signpost was found missing, and when.
     pub upkeep: Option<(u32, Tick)>,
-    /// When it noticed that there is money to take into this generation.
-    pub crossing: Option<(u32, Tick, Millis)>,
+    pub crossing: Option<Noticed>,
     /// It has had a purse, since the process began or a deposit came.
     pub has_drawn: bool,
     /// The payouts that an adopted slot has seen come back, with their notes.
@@ -99,7 +100,6 @@ pub(super) struct Live {
     pub in_the_tree: BTreeSet<TicketId>,
     /// It has adopted a purse that is either too new for it to know, or closed already. Catching up tells which.
     pub has_an_unlisted_purse: bool,
-    pub audit: Audit,
     /// The overflow pages that are known to be filed.
     pub overflow: BTreeSet<PageId>,
     /// What the last renewal has left undone.
@@ -162,11 +162,24 @@ impl Purses {
         listing.leaves.contains_key(&deposit) || deposit.opened() < listing.whole_from
     }
 
+    /// An allowance has none.
+    pub(super) fn has_deposits(&self) -> bool {
+        self.leaves().any(|it| it.0.index() == 0)
+    }
+
     /// Whether it has taken in this deposit.
     pub fn knows(&self, Funding { deposit, leaf, .. }: &Funding) -> bool {
         self.lists(*deposit)
             || self.common.lapsed.contains(deposit)
             || self.lanes.sum(Place::Arriving(*deposit, *leaf)).lanes > 0
+    }
+
+    /// The lanes that a purse, a grant or a payout can be split from now.
+    pub(super) fn drawable(&self) -> impl Iterator<Item = &Lane> {
+        let is_it = |it: &&Lane| {
+            it.is_free(&self.scene) && !it.tip.is_entry() && self.scene.is_current(it.born())
+        };
+        self.lanes.at(Place::Common).filter(is_it)
     }
 
     pub(super) fn arrivals(&self) -> Vec<(TicketId, Money)> {
@@ -179,11 +192,7 @@ impl Purses {
     /// A newer page may know how the money of an expired lane moved on.
     pub(super) fn suspect_expired_lanes(&mut self) {
         let is_common = |lane: &Lane| matches!(lane.place, Place::Common | Place::Arriving(..));
-        if self
-            .lanes
-            .iter()
-            .any(|(_, it)| is_common(it) && self.scene.is_beyond_recall(it.tip.born()))
-        {
+        if self.lanes.iter().any(|it| is_common(it) && self.scene.is_beyond_recall(it.born())) {
             self.fall_behind();
         }
     }
@@ -205,7 +214,7 @@ impl Purses {
     }
 
     pub(super) fn is_caught_up(&self) -> bool {
-        !self.common.is_behind && self.lanes.at(Place::Common).all(|(_, lane)| !lane.is_unchecked)
+        !self.common.is_behind && self.lanes.at(Place::Common).all(|lane| !lane.is_unchecked)
     }
 
     /// For each spend that is followed in the common purse, or on its way there (F6).
@@ -243,7 +252,7 @@ impl Purses {
     ) {
         let known = self.lineage();
         if is_whole {
-            self.audited(found.as_ref());
+            self.mind(Sign::Searched(found.as_ref()));
         }
         if let Some(Found { id: PageId::Common { lineage, number }, epoch, text }) = found {
             let last = self.common.last;
@@ -280,7 +289,7 @@ impl Purses {
         let known = std::mem::replace(&mut common.listing, listing);
         common.listing.allowances.learn_from(&known.allowances);
         self.keep_returns(&known);
-        self.surveyed.clear();
+        self.others.surveyed.clear();
         for (deposit, leaf) in self.arrivals() {
             if self.lists(deposit) {
                 self.abandon(Place::Arriving(deposit, leaf));
@@ -297,7 +306,7 @@ impl Purses {
             }
         }
         tips.into_iter().for_each(|tip| _ = self.put(Place::Common, tip, false));
-        self.adopt_annex(*annex);
+        self.mind(Sign::NewerPage(*annex));
         self.review_payouts();
     }
 

@@ -100,7 +100,7 @@ impl Purses {
         for tip in tips {
             tip.hold.inspect(|source| count.ask(About::Source(tip.ticket()), *source, tip.born()));
         }
-        self.counts.insert(purse, count);
+        self.others.counts.insert(purse, count);
     }
 
     /// The purses that `goal` counts.
@@ -110,7 +110,7 @@ impl Purses {
             it.basis().is_some() && !it.is_a_returned_payout() && !self.knows_all_of(*id)
         });
         // A neighbour would pay for its next call with a ticket that the count had shown.
-        let is_a_strangers = |(id, it): &(PurseId, &Listed)| matches!(it.start, Start::Draw(draw) if !self.neighbours.contains(id) && !self.neighbours.contains(&draw.ticket));
+        let is_a_strangers = |(id, it): &(PurseId, &Listed)| matches!(it.start, Start::Draw(draw) if !self.others.neighbours.contains(id) && !self.others.neighbours.contains(&draw.ticket));
         let open = self.others().filter(move |it| goal == Goal::Count && is_a_strangers(it));
         rests.chain(open).filter(|it| it.1.most > 0)
     }
@@ -119,17 +119,22 @@ impl Purses {
     pub(super) fn count(&mut self, goal: Goal, since: Tick) -> Progress {
         let [all, purses] =
             [Goal::Count, goal].map(|goal| Vec::from_iter(self.to_count(goal).map(|it| it.0)));
-        self.counts.retain(|purse, _| all.contains(purse));
+        self.others.counts.retain(|purse, _| all.contains(purse));
         for &purse in &purses {
             let basis = self.common.listing.purses[&purse].basis();
-            if self.counts.get(&purse).is_none_or(|it| it.began <= since || it.basis != basis) {
+            if self
+                .others
+                .counts
+                .get(&purse)
+                .is_none_or(|it| it.began <= since || it.basis != basis)
+            {
                 self.count_from(purse, None);
             }
-            while self.counts.values().map(|it| it.out).sum::<usize>() < LOOKS
-                && !self.counts[&purse].todo.is_empty()
-                && self.is_over(self.counts[&purse].pause)
+            while self.others.counts.values().map(|it| it.out).sum::<usize>() < LOOKS
+                && !self.others.counts[&purse].todo.is_empty()
+                && self.is_over(self.others.counts[&purse].pause)
             {
-                let count = self.counts.get_mut(&purse).expect("it was just there");
+                let count = self.others.counts.get_mut(&purse).expect("it was just there");
                 let (question, began) = (count.todo.pop().expect("it has one"), count.began);
                 let Question { address, born, is_wide, .. } = question;
                 count.out += 1;
@@ -138,7 +143,7 @@ impl Purses {
                 self.look_up(Task::Count(purse, began, question), address, (born, last));
             }
         }
-        Progress::working_if(!purses.iter().all(|it| self.counts[it].is_over()))
+        Progress::working_if(!purses.iter().all(|it| self.others.counts[it].is_over()))
     }
 
     /// Takes in the notes that a count's look-up has brought, or how else it has ended.
@@ -147,7 +152,7 @@ impl Purses {
         (purse, began, question): (PurseId, Tick, Question),
         answer: Result<Notes, Ending>,
     ) {
-        let Some(count) = self.counts.get_mut(&purse).filter(|it| it.began == began) else {
+        let Some(count) = self.others.counts.get_mut(&purse).filter(|it| it.began == began) else {
             return;
         };
         let Question { address: Address { ticket, .. }, born, about, is_wide } = question;
@@ -197,7 +202,8 @@ impl Purses {
 
     /// What the count with this `goal` has just found in the purses that it followed to their ends, in nano-dollars.
     pub fn counted(&self, goal: Goal) -> u64 {
-        let is_exact = |id| self.counts.get(&id).is_some_and(|it| it.is_over() && !it.is_short);
+        let is_exact =
+            |id| self.others.counts.get(&id).is_some_and(|it| it.is_over() && !it.is_short);
         self.to_count(goal).filter(|it| is_exact(it.0)).map(|it| it.1.most).sum()
     }
 }

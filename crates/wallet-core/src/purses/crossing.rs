@@ -14,9 +14,28 @@ use super::lanes::{Lane, Place};
 use super::note::{MOST, Tip, lane_of, money};
 use super::pace::Progress;
 use super::pages::{Gate, Listed};
-use super::{Funds, Key, Mark, Notes, Purpose, Purses, Send, limits};
-use crate::after;
+use super::{Funds, Key, Mark, Notes, Purpose, PurseId, Purses, Send, Tick, limits};
 use crate::money::Remainder;
+use crate::{Millis, after};
+
+/// When a device noticed that there is money to take into a `generation`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Noticed {
+    generation: Generation,
+    tick: Tick,
+    at: Millis,
+}
+
+/// How far an old generation's money has got. It follows afresh from the lanes at each step.
+enum Stage {
+    /// Others still hold these purses of it.
+    Scattered(Vec<PurseId>),
+    /// More of it is moments away, which spares a second crossing.
+    Coming,
+    /// All that is free is in the common purse. Calls, payouts or allowances hold up the rest.
+    InPart,
+    Whole,
+}
 
 /// The smallest of `gates` that has room for `amount`, or else the largest. Each has whether its deposit may be lost, and
 /// its room, and they are in order. Money stays at a lost deposit's gate, so all others are filled first.
@@ -47,7 +66,7 @@ impl Purses {
         if self.scene.generation() == 0 {
             return BTreeSet::new();
         }
-        let lanes = self.lanes.at(Place::Common).map(|it| it.1).filter(|it| !self.is_unfunded(it));
+        let lanes = self.lanes.at(Place::Common).filter(|it| !self.is_unfunded(it));
         let lanes = lanes.filter(|it| it.tip.hold.is_some() || self.scene.is_worth_moving(&it.tip));
         let purses = self
             .common
@@ -57,7 +76,7 @@ impl Purses {
             .filter(|it| !self.is_emptied(*it.0) || self.waits_in_vain());
         let purses = purses.map(|it| it.1).filter(|it| self.may_hold_money(it));
         let births = lanes
-            .map(|it| it.tip.born())
+            .map(|it| it.born())
             .chain(purses.map(|it| it.born))
             .chain(self.common.listing.allowances.births())
             .chain(self.common.listing.payouts.keys().map(|it| it.opened()));
@@ -74,7 +93,7 @@ impl Purses {
 
     /// The same, in an account that has gates. An allowance has none.
     pub(super) fn will_cross(&self) -> bool {
-        self.has_old_money() && self.leaves().any(|it| it.0.index() == 0)
+        self.has_old_money() && self.has_deposits()
     }
 
     /// What has yet to reach the current generation, if anything has.
@@ -84,13 +103,13 @@ impl Purses {
                 && self.scene.is_worth_moving(&it.tip)
                 && !self.is_unfunded(it)
         };
-        if !self.has_old_money() && !self.lanes.at(Place::Common).any(|it| is_a_gate(it.1)) {
+        if !self.has_old_money() && !self.lanes.at(Place::Common).any(is_a_gate) {
             return None;
         }
         let others = self.others().filter(|it| !self.scene.is_current(it.1.born));
         let mut rest = Remainder { amount: others.map(|it| it.1.most).sum(), lanes: 0, open: 0 };
-        for (_, lane) in self.lanes.iter().filter(|it| it.1.place != Place::Loose) {
-            if is_a_gate(lane) || !self.scene.is_current(lane.tip.born()) {
+        for lane in self.lanes.iter().filter(|it| it.place != Place::Loose) {
+            if is_a_gate(lane) || !self.scene.is_current(lane.born()) {
                 let payout = self.common.listing.payouts.get(&lane.ticket());
                 let is_withdrawn = payout.is_some_and(|it| it.paid.is_some());
                 rest.amount += if is_withdrawn { 0 } else { lane.value() };
@@ -114,20 +133,33 @@ impl Purses {
         if generations.first().is_none_or(|oldest| *oldest > current) {
             return Progress::Done;
         }
-        if self.common.live.crossing.is_none_or(|it| it.0 != current) {
-            self.common.live.crossing = Some((current, self.tick(), self.now));
-        }
-        let (_, since, noticed) = self.common.live.crossing.expect("it was just set");
-        if self.catch_up(since) == Progress::Working {
+        let known = self.common.live.crossing.filter(|it| it.generation == current);
+        let noticed = known.unwrap_or_else(|| Noticed {
+            generation: current,
+            tick: self.tick(),
+            at: self.now,
+        });
+        self.common.live.crossing = Some(noticed);
+        if self.catch_up(noticed.tick) == Progress::Working {
             return Progress::Working;
         }
         // Holders close their own purses, which looks up none of their calls.
         let is_new = self.scene.schedule.first_epoch(current) == Some(self.scene.epoch);
         let grace =
-            if is_new && self.stays { after(noticed, limits::SWITCH_GRACE) } else { noticed };
+            if is_new && self.stays { after(noticed.at, limits::SWITCH_GRACE) } else { noticed.at };
         let mut earlier = Progress::Done;
         for generation in generations.into_iter().filter(|it| *it < current) {
-            earlier = earlier.max(self.cross_from(generation, grace, [gathering, earlier]));
+            earlier = earlier.max(match self.stage_of(generation, gathering, earlier) {
+                Stage::Scattered(purses) => {
+                    if self.has_adopted() && self.has_come(grace) {
+                        purses.into_iter().for_each(|purse| self.close_other(purse));
+                    }
+                    Progress::Working
+                }
+                Stage::Coming => Progress::Blocked,
+                Stage::InPart => self.send_gathered(generation, false).max(Progress::Blocked),
+                Stage::Whole => self.send_gathered(generation, true),
+            });
             if earlier == Progress::Working {
                 break;
             }
@@ -136,68 +168,56 @@ impl Purses {
     }
 
     /// The `earlier` generations' money has yet to pass through this one, unless they are done.
-    fn cross_from(
-        &mut self,
-        generation: Generation,
-        grace: crate::Millis,
-        [gathering, earlier]: [Progress; 2],
-    ) -> Progress {
-        let scene = self.scene.clone();
-        let is_of_it = |born| scene.schedule.of(born) == generation;
+    fn stage_of(&self, generation: Generation, gathering: Progress, earlier: Progress) -> Stage {
+        let is_of_it = |born| self.scene.schedule.of(born) == generation;
         let others = self.others().filter(|(_, it)| is_of_it(it.born) && self.may_hold_money(it));
         let others = Vec::from_iter(others.map(|(id, _)| id));
         if !others.is_empty() {
-            if self.has_adopted() && self.has_come(grace) {
-                others.into_iter().for_each(|purse| self.close_other(purse));
-            }
-            return Progress::Working;
+            return Stage::Scattered(others);
         }
         // They say themselves how they stand.
         let payouts = self.common.listing.payouts.keys();
         // One that no lane can pay a page for would be waited for in vain.
         let can_file =
             || !matches!(self.payer(self.common_page_cost()), Err(None)) || self.waits_in_vain();
-        let closings = self.closings.iter().filter(|it| !it.1.is_finished || can_file());
+        let closings = self.closings.iter().filter(|it| !it.1.is_finished() || can_file());
         let is_closing =
             closings.map(|it| it.0).chain(payouts).any(|purse| is_of_it(purse.opened()))
                 && !planted!(self, CrossesBeforeAllIsGathered);
         let is_allowed = self.common.listing.allowances.births().any(is_of_it)
             && !planted!(self, CrossesBeforeARecall);
-        let is_whole = !is_closing && !is_allowed && earlier == Progress::Done;
-        // Money that is moments away spares a second crossing.
-        let is_coming = gathering == Progress::Working
-            || self.closings.values().any(|it| it.is_finished) && can_file()
-            || !self.are_recalls_blocked(is_of_it);
-        if !is_whole && is_coming {
-            return Progress::Blocked;
+        if !is_closing && !is_allowed && earlier == Progress::Done {
+            return Stage::Whole;
         }
-        let held_up = if is_whole { Progress::Done } else { Progress::Blocked };
-        held_up.max(self.send_what_is_gathered(generation, is_whole))
+        let is_coming = gathering == Progress::Working
+            || self.closings.values().any(|it| it.is_finished()) && can_file()
+            || !self.are_recalls_blocked(is_of_it);
+        if is_coming { Stage::Coming } else { Stage::InPart }
     }
 
     /// Unless the money in the common purse `is_whole`, more of that `generation` will follow.
-    fn send_what_is_gathered(&mut self, generation: Generation, is_whole: bool) -> Progress {
+    fn send_gathered(&mut self, generation: Generation, is_whole: bool) -> Progress {
         let scene = self.scene.clone();
         let is_of_it = |born| scene.schedule.of(born) == generation;
-        self.merge_all(Place::Common, |lane| is_of_it(lane.tip.born()));
+        self.merge_all(Place::Common, |lane| is_of_it(lane.born()));
         // What waits for a lost deposit can follow through that deposit's next gate.
         let lanes = self.lanes.at(Place::Common);
-        let lanes = lanes.filter(|it| is_of_it(it.1.tip.born()) && !self.is_unfunded(it.1));
-        let progress = Progress::of(lanes.clone().map(|it| self.progress_of(it.1)));
-        if progress != Progress::Done || lanes.clone().any(|it| self.is_entering(it.1)) {
+        let lanes = lanes.filter(|it| is_of_it(it.born()) && !self.is_unfunded(it));
+        let progress = Progress::of(lanes.clone().map(|it| self.progress_of(it)));
+        if progress != Progress::Done || lanes.clone().any(|it| self.is_entering(it)) {
             return progress.max(Progress::Blocked);
         }
-        let mut lanes = Vec::from_iter(lanes.filter(|it| it.1.is_movable(&scene)));
-        lanes.sort_by_cached_key(|it| (self.has_a_gate(it.1), it.1.value()));
+        let mut lanes = Vec::from_iter(lanes.filter(|it| it.is_movable(&scene)));
+        lanes.sort_by_cached_key(|it| (self.has_a_gate(it), it.value()));
         match lanes[..] {
             // The money is more than one lane holds. Unless each gate is filled, the last of it would find none.
-            [(source, _), .., (sender, lane)]
-                if lane.value() + scene.merge_cost() < MOST && !planted!(self, WastesAGate) =>
+            [source, .., sender]
+                if sender.value() + scene.merge_cost() < MOST && !planted!(self, WastesAGate) =>
             {
-                self.hold(sender, source);
+                self.hold(sender.key, source.key);
                 Progress::Working
             }
-            [.., (sender, _)] => self.send_to_a_gate(sender, generation + 1, is_whole),
+            [.., sender] => self.send_to_a_gate(sender.key, generation + 1, is_whole),
             [] => Progress::Done,
         }
     }

@@ -1,13 +1,14 @@
 //! What the owner can ask for, and the next step towards each.
 
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Epoch, Money};
 
 use super::jobs::Cause;
-use super::lanes::{Lane, Place};
+use super::lanes::{Lane, Place, keys};
 use super::note::MOST;
 use super::pace::{Backoff, Progress};
 use super::withdrawing::{Withdrawal, Withdrawn};
 use super::{AllowanceOrder, CallId, Effect, Purpose, PurseId, Purses, Tick};
+use crate::money::Order;
 use crate::{Millis, after};
 
 /// Names the upkeep that a call has begun.
@@ -42,7 +43,7 @@ pub enum Goal {
 }
 
 #[derive(Clone, Debug)]
-pub(super) enum Aim {
+enum Aim {
     /// With the purses that it is to close, once it has chosen them. Calls may draw others meanwhile.
     Goal(Goal, Option<Vec<PurseId>>),
     Withdraw(Box<Withdrawal>),
@@ -50,7 +51,7 @@ pub(super) enum Aim {
 
 #[derive(Clone, Debug)]
 pub(super) struct Wish {
-    pub aim: Aim,
+    aim: Aim,
     tick: Tick,
     since: Millis,
     epoch: Epoch,
@@ -85,6 +86,16 @@ impl Purses {
         self.wish(id, Aim::Goal(goal, None), now);
     }
 
+    /// Works towards a voucher until [`Effect::Withdrawn`], or until `id` is released. `most` is the largest
+    /// payout that the provider makes, if it has been asked.
+    pub fn withdraw(&mut self, id: CallId, order: Order, most: Option<Money>, now: Millis) {
+        self.wish(id, Aim::Withdraw(Withdrawal::new(order, most).into()), now);
+    }
+
+    pub(super) fn is_withdrawing(&self) -> bool {
+        self.wishes.values().any(|it| matches!(it.aim, Aim::Withdraw(_)))
+    }
+
     /// Begins the upkeep that is due, beside a call. Otherwise a program that only ever calls would file no
     /// page, and let most of its money expire.
     pub(super) fn start_upkeep(&mut self) {
@@ -99,7 +110,7 @@ impl Purses {
         }
     }
 
-    pub(super) fn wish(&mut self, id: CallId, aim: Aim, now: Millis) {
+    fn wish(&mut self, id: CallId, aim: Aim, now: Millis) {
         self.now = now;
         let wish = Wish { aim, tick: self.tick(), since: now, epoch: self.scene.epoch };
         self.wishes.insert(id, wish);
@@ -123,7 +134,7 @@ impl Purses {
                         .then_some(Effect::Done { goal, is_whole: true })
                 }
                 Aim::Withdraw(run) => {
-                    let result = self.advance_withdrawal(run, began.0, began.1);
+                    let result = self.advance_withdrawal(run, began.0, began.1).err().flatten();
                     result.map(|result| Effect::Withdrawn { goal, result })
                 }
             };
@@ -156,11 +167,8 @@ impl Purses {
                 let pages =
                     if self.is_fee_refused { Progress::Done } else { self.file_due_pages(false) };
                 let upkeep = self.upkeep(epoch / length * length);
-                let open = self
-                    .lanes
-                    .iter()
-                    .map(|it| it.1)
-                    .filter(|it| !it.attempts.is_empty() || it.tip.hold.is_some());
+                let open =
+                    self.lanes.iter().filter(|it| !it.attempts.is_empty() || it.tip.hold.is_some());
                 let is_open =
                     |it: &&Lane| self.may_follow(it) && (!it.is_still() || it.tip.hold.is_some());
                 Progress::of(
@@ -171,8 +179,8 @@ impl Purses {
             Goal::Check { is_thorough } => self.collect(tick).max(self.check(tick, is_thorough)),
             Goal::Count => match self.collect(tick).max(self.check(tick, true)) {
                 Progress::Working => Progress::Working,
-                _ if self.others().next().is_some() && self.adopted_at < Some(since) => {
-                    self.adopted_at = None;
+                _ if self.others().next().is_some() && self.others.adopted_at < Some(since) => {
+                    self.others.adopted_at = None;
                     Progress::working_if(!self.has_adopted())
                 }
                 _ => self.count(goal, tick),
@@ -195,26 +203,23 @@ impl Purses {
 
     /// Tells those who wait of the jobs that keep failing.
     pub(super) fn report_trouble(&mut self) {
-        let Some((cause, holds_up_calls)) = self.trouble.news.take() else { return };
-        let (since, is_lasting) = (self.trouble.since.unwrap_or(self.now), cause == Cause::Lasting);
+        let Some((cause, holds_up_calls)) = self.jobs.trouble.news.take() else { return };
+        let (since, is_lasting) =
+            (self.jobs.trouble.since.unwrap_or(self.now), cause == Cause::Lasting);
         if holds_up_calls {
             self.give_up_calls(since, is_lasting);
         }
         for (goal, wish) in self.wishes.clone() {
-            // A voucher does not wait for the page that keeps its counterfoil.
             let (end, is_hasty) = match &wish.aim {
-                Aim::Goal(aim, _) => (
-                    Effect::Done { goal, is_whole: false },
-                    *aim == Goal::Upkeep && goal != UNASKED,
-                ),
+                Aim::Goal(aim, _) => {
+                    let is_hasty = *aim == Goal::Upkeep && goal != UNASKED;
+                    (Effect::Done { goal, is_whole: false }, is_hasty)
+                }
+                // A voucher does not wait for the page that keeps its counterfoil.
                 Aim::Withdraw(run) => {
-                    match self.voucher(&run.order.payee).filter(|_| run.has_drawn()) {
-                        Some(it) => (
-                            Effect::Withdrawn { goal, result: Withdrawn::Voucher(it.clone()) },
-                            true,
-                        ),
-                        None => (Effect::Withdrawn { goal, result: Withdrawn::Failed }, false),
-                    }
+                    let voucher = self.voucher(&run.order.payee).filter(|_| run.has_drawn());
+                    let result = voucher.cloned().map_or(Withdrawn::Failed, Withdrawn::Voucher);
+                    (Effect::Withdrawn { goal, result }, voucher.is_some())
                 }
             };
             if is_lasting || is_hasty || self.now >= after(since.max(wish.since), self.patience) {
@@ -228,9 +233,9 @@ impl Purses {
         let lanes = self
             .lanes
             .iter()
-            .filter(|(_, it)| is_it(it) && it.live.paying.is_none() && self.may_follow(it));
+            .filter(|it| is_it(it) && it.live.paying.is_none() && self.may_follow(it));
         let mut progress = Progress::Done;
-        for key in Vec::from_iter(lanes.map(|it| it.0)) {
+        for key in keys(lanes) {
             if self.lanes[key].live.doubted < since && !self.lanes[key].is_busy() {
                 self.doubt(key);
                 self.lanes.touch(key, |live| live.is_running = false);
@@ -250,19 +255,19 @@ impl Purses {
 
     /// Whether a call that was given up has never arrived. Only a cancel brings its reserve back.
     pub fn has_lost_calls(&self) -> bool {
-        self.lanes.iter().any(|it| it.1.has_a_lost_call())
+        self.lanes.iter().any(Lane::has_a_lost_call)
     }
 
     /// Cancels the open calls of these lanes, unless a call has them.
     pub(super) fn take_back(&mut self, is_it: impl Fn(&Lane) -> bool) -> Progress {
-        let open = self.lanes.iter().filter(|(_, it)| {
+        let open = self.lanes.iter().filter(|it| {
             it.open_calls().next().is_some()
                 && it.live.paying.is_none()
                 && self.may_follow(it)
                 && is_it(it)
         });
         let mut progress = Progress::Done;
-        for key in Vec::from_iter(open.map(|it| it.0)) {
+        for key in keys(open) {
             self.lanes.touch(key, |live| live.is_abandoned = true);
             let lane = &self.lanes[key];
             progress = progress.max(if self.can_turn(lane) {
@@ -276,14 +281,14 @@ impl Purses {
 
     /// Shuts out the built-in calls from `since` or before that have not arrived. Their fees are pending.
     pub(super) fn cancel_built_ins(&mut self, since: Millis) -> Progress {
-        let is_open = |lane: &Lane| {
+        let is_open = |lane: &&Lane| {
             lane.open_attempts().next().is_some_and(|it| it.at <= since && !it.purpose.is_call())
                 && lane.open_calls().next().is_none()
                 && !matches!(lane.place, Place::Payout | Place::Loose)
                 && self.may_follow(lane)
         };
         let mut progress = Progress::Done;
-        for key in Vec::from_iter(self.lanes.iter().filter(|it| is_open(it.1)).map(|it| it.0)) {
+        for key in keys(self.lanes.iter().filter(is_open)) {
             // A lane that is too large to spend plainly enters by itself.
             if self.can_turn(&self.lanes[key]) && self.lanes[key].value() <= MOST {
                 self.built_in(key, Purpose::Cancel, None);
@@ -318,9 +323,9 @@ impl Purses {
             Place::Loose | Place::Payout => false,
             // Its source may have been followed before it, and only a look-up finds the transfer then.
             Place::Common if self.is_tracing(lane) => true,
-            _ => self.may_follow(lane) && self.scene.is_beyond_recall(lane.tip.born()),
+            _ => self.may_follow(lane) && self.scene.is_beyond_recall(lane.born()),
         };
-        let is_open = self.lanes.iter().any(|it| is_open(it.1)) || !self.searches.is_empty();
+        let is_open = self.lanes.iter().any(is_open) || !self.searches.is_empty();
         let surveys = others.into_iter().map(|purse| self.survey(purse, since));
         Progress::of(surveys.chain([own, Progress::working_if(is_open), payouts]))
     }
@@ -328,8 +333,7 @@ impl Purses {
     /// Whether a closing is held up by a signed spend that a look-up has not found, and by no call. Its sender tells
     /// nobody when it leaves, so waiting would not help.
     pub fn awaits_only_an_unsent_spend(&self) -> bool {
-        let closing =
-            || self.lanes.iter().map(|it| it.1).filter(|it| matches!(it.place, Place::Closing(_)));
+        let closing = || self.lanes.iter().filter(|it| matches!(it.place, Place::Closing(_)));
         closing().any(|it| it.is_promised() && !it.is_unchecked)
             && !closing().any(|it| it.live.is_running || it.live.paying.is_some())
     }

@@ -5,16 +5,17 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::amending::Amendment;
+use super::encoding::encode;
 use super::jobs::Cause;
 use super::lanes::{Lane, Place, Shelf};
 use super::pace::{Backoff, Progress};
 use super::pages::{TEXT_BYTES, Text};
-use super::stored::encode;
+use super::repair::Sign;
 use super::{Key, Note, PageId, Paper, Purpose, PurseId, Purses, limits};
 use crate::limits::IDLE;
 use crate::{Millis, after, elapsed};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Held {
     /// The calls that its last page lacks.
     calls: u32,
@@ -69,21 +70,12 @@ impl Purses {
         if self.held.contains_key(&purse) || self.closings.contains_key(&purse) {
             return;
         }
-        let (now, key, live) = (self.now, self.new_key(), Live::default());
-        let held = Held {
-            calls: 0,
-            next: (0, 0),
-            paged_at: now,
-            paged_oldest: lanes[0].born,
-            used_at: now,
-            need: 0,
-            key,
-            live,
-        };
+        let (now, key, paged_oldest) = (self.now, self.new_key(), lanes[0].born);
+        let held = Held { paged_at: now, used_at: now, paged_oldest, key, ..Held::default() };
         self.held.insert(purse, held);
         self.edit_held(purse);
         lanes.iter().for_each(|note| _ = self.put(Place::Held(purse), note.clone().into(), true));
-        self.mark_fragile(Place::Held(purse));
+        self.mind(Sign::Drawn(purse));
         self.common.live.has_drawn = true;
     }
 
@@ -92,7 +84,7 @@ impl Purses {
         self.edit_held(purse);
         let Some(held) = self.held.remove(&purse) else { return };
         let value = self.lanes.sum(Place::Held(purse)).value;
-        self.common.fragile.remove(&Place::Held(purse));
+        self.mind(Sign::LetGo(purse));
         if let Some(listed) =
             self.edit_common().listing.purses.get_mut(&purse).filter(|it| it.basis().is_none())
         {
@@ -110,7 +102,7 @@ impl Purses {
     /// For an expired lane. While the head is alive and unspent, no page can know more about that lane.
     pub(super) fn expire_in(&mut self, purse: PurseId, key: Key) {
         let (head, now) = (self.lanes.head_of(purse, Place::Held(purse)), self.now);
-        let Some(head) = head.filter(|it| self.scene.is_alive(self.lanes[*it].tip.born())) else {
+        let Some(head) = head.filter(|it| self.scene.is_alive(self.lanes[*it].born())) else {
             return self.close_own(purse);
         };
         if self.lanes[head].live.doubted == 0 {
@@ -171,14 +163,13 @@ impl Purses {
     fn file_purse(&mut self, purse: PurseId) -> Progress {
         let place = Place::Held(purse);
         let head = self.lanes.head_of(purse, place);
-        let Some(mut head) = head.filter(|key| self.scene.is_alive(self.lanes[*key].tip.born()))
-        else {
+        let Some(mut head) = head.filter(|key| self.scene.is_alive(self.lanes[*key].born())) else {
             self.close_own(purse);
             return Progress::Working;
         };
         if planted!(self, AnyLanePaysForAPursePage) {
-            let others = self.lanes.at(place).filter(|it| it.1.is_movable(&self.scene));
-            head = others.map(|it| it.0).last().unwrap_or(head);
+            let others = self.lanes.at(place).filter(|it| it.is_movable(&self.scene));
+            head = others.map(|it| it.key).last().unwrap_or(head);
         }
         if !self.lanes[head].is_free(&self.scene) {
             return self.progress_of(&self.lanes[head]);
@@ -212,20 +203,20 @@ impl Purses {
     /// A lane that has just begun to pay for a call is renewed by that call.
     pub(super) fn oldest_in(&self, place: Place) -> Epoch {
         let is_excused = |lane: &Lane| {
-            self.progress_of(lane) == Progress::Blocked && lane.tip.born() + 2 >= self.scene.epoch
+            self.progress_of(lane) == Progress::Blocked && lane.born() + 2 >= self.scene.epoch
         };
-        self.oldest_of(self.lanes.at(place).filter(|it| !is_excused(it.1)).map(|it| &it.1.tip))
+        self.oldest_of(self.lanes.at(place).filter(|it| !is_excused(it)).map(|it| &it.tip))
     }
 
     fn refill_head(&mut self, purse: PurseId, head: Key, cost: u64) -> Progress {
         let is_rich =
             |lane: &Lane| !lane.is_head() && lane.value() > 2 * (cost + self.scene.merge_cost());
-        let rich = self.lanes.at(Place::Held(purse)).filter(|it| is_rich(it.1));
-        let free = rich.clone().filter(|it| it.1.is_free(&self.scene));
-        let free = free.min_by_key(|it| (it.1.home() != 0, it.1.value()));
-        let free = free.filter(|it| it.1.home() == 0 || self.jobs.count(Purpose::Merge) == 0);
-        let waiting = Progress::of(rich.map(|it| self.progress_of(it.1)));
-        match free.map(|it| it.0) {
+        let rich = self.lanes.at(Place::Held(purse)).filter(|it| is_rich(it));
+        let free = rich.clone().filter(|it| it.is_free(&self.scene));
+        let free = free.min_by_key(|it| (it.home() != 0, it.value()));
+        let free = free.filter(|it| it.home() == 0 || self.jobs.count(Purpose::Merge) == 0);
+        let waiting = Progress::of(rich.map(|it| self.progress_of(it)));
+        match free.map(|it| it.key) {
             _ if self.lanes[head].value() <= self.scene.cost(1) => self.close_own(purse),
             Some(source) => self.hold(head, source),
             None if waiting != Progress::Done => return waiting,
@@ -254,7 +245,7 @@ impl Purses {
                 (held.next, held.paged_at, held.paged_oldest) = ((period, count + 1), now, oldest);
                 (held.calls, held.live) =
                     (held.calls.saturating_sub(held.live.covered), Live::default());
-                self.was_paged(Place::Held(purse));
+                self.mind(Sign::Paged(Place::Held(purse)));
             }
         }
     }
@@ -288,7 +279,7 @@ impl Purses {
             self.jobs.built_ins().filter(|it| it.1.purpose == Purpose::Renew && is_old(&it.0));
         let mut room = limits::CHORES.saturating_sub(out.count());
         lanes.retain(is_old);
-        lanes.sort_by_key(|key| self.lanes[*key].tip.born());
+        lanes.sort_by_key(|key| self.lanes[*key].born());
         let mut progress = Progress::Done;
         for key in lanes {
             let is_free = self.lanes[key].is_free(&self.scene);
@@ -312,7 +303,7 @@ impl Purses {
         );
         purses.sort();
         for (rank, (_, purse)) in purses.into_iter().rev().enumerate() {
-            let is_still = self.lanes.at(Place::Held(purse)).all(|it| it.1.is_still());
+            let is_still = self.lanes.at(Place::Held(purse)).all(Lane::is_still);
             let is_idle =
                 elapsed(self.held[&purse].used_at, self.now) >= IDLE && rank >= limits::KEPT_PURSES;
             if is_caught_up && !self.common.listing.purses.contains_key(&purse) {

@@ -5,10 +5,11 @@
 //! settled, and for that reason any of them may make the second half (F11).
 
 use super::jobs::Task;
-use super::lanes::{Lane, Place};
+use super::lanes::{Lane, Place, keys};
 use super::note::{Address, MOST, money};
-use super::pace::{Backoff, Progress};
-use super::{Key, Notes, Purpose, Purses, Send, Tick, Transfer, limits};
+use super::pace::Progress;
+use super::repair::Sign;
+use super::{Key, Notes, Purpose, Purses, Send, Tick, limits};
 
 impl Purses {
     /// Does what each lane needs by itself.
@@ -18,7 +19,7 @@ impl Purses {
             if lane.is_busy() || lane.live.pause.is_on() || !is_it(lane) || !self.may_follow(lane) {
                 continue;
             }
-            let (is_loose, born) = (lane.place == Place::Loose, lane.tip.born());
+            let (is_loose, born) = (lane.place == Place::Loose, lane.born());
             let has_expired = self.scene.is_beyond_recall(born);
             if is_loose && lane.open_attempts().next().is_none() {
                 self.lanes.remove(key);
@@ -29,7 +30,7 @@ impl Purses {
                     self.look(key);
                 }
             } else if let Some(source) = lane.tip.hold {
-                self.end_hold(key, source);
+                self.finish_merge(key, source);
             } else if lane.open_calls().next().is_some() {
                 if self.may_pay() && self.can_turn(lane) {
                     self.built_in(key, Purpose::Cancel, None);
@@ -62,12 +63,12 @@ impl Purses {
     }
 
     pub(super) fn progress_at(&self, place: Place) -> Progress {
-        Progress::of(self.lanes.at(place).map(|(_, lane)| self.progress_of(lane)))
+        Progress::of(self.lanes.at(place).map(|lane| self.progress_of(lane)))
     }
 
     /// Whether a lane is held for a source that is on no known lane, and can be asked about.
     pub(super) fn is_tracing(&self, lane: &Lane) -> bool {
-        let born = lane.tip.born();
+        let born = lane.born();
         lane.tip.hold.is_some_and(|source| self.source_in(lane.place, source).is_none())
             && self.scene.is_alive(born)
             && self.scene.epoch >= self.common.floor.unwrap_or(0).max(born)
@@ -98,9 +99,9 @@ impl Purses {
 
     /// Merges all of a purse's lanes that can be moved now.
     pub(super) fn merge_all(&mut self, place: Place, is_it: impl Fn(&Lane) -> bool) -> usize {
-        let lanes = self.lanes.at(place).filter(|(_, it)| it.is_movable(&self.scene) && is_it(it));
+        let lanes = self.lanes.at(place).filter(|it| it.is_movable(&self.scene) && is_it(it));
         let room = limits::CHORES.saturating_sub(self.jobs.count(Purpose::Merge));
-        self.merge(lanes.map(|(key, _)| key).collect(), room.max(1))
+        self.merge(keys(lanes), room.max(1))
     }
 
     /// A source first leaves its home, whose failure would otherwise block the target too (F16).
@@ -116,16 +117,16 @@ impl Purses {
         self.lanes.touch(source, |live| live.job = job);
     }
 
-    fn end_hold(&mut self, key: Key, source: Address) {
+    fn finish_merge(&mut self, key: Key, source: Address) {
         let (lane, scene) = (&self.lanes[key], &self.scene);
-        let (place, born) = (lane.place, lane.tip.born());
+        let (place, born) = (lane.place, lane.born());
         if born > scene.epoch || !scene.is_alive(born) {
             return;
         }
         if planted!(self, SpendsAHeldLane)
             && self.source_in(place, source).is_some_and(|it| self.lanes[it].is_unchecked)
         {
-            return self.release_hold(key, None);
+            return self.lanes.end_hold(key, None);
         }
         let Some(from) = self.source_in(place, source) else { return self.trace(key, source) };
         let from_lane = &self.lanes[from];
@@ -154,11 +155,11 @@ impl Purses {
         let is_passing = missed.is_some_and(|missed| self.pass_over(place, missed));
         let (lane, epoch) = (&self.lanes[key], self.scene.epoch);
         // A search that stopped short of the newest page's epoch could miss the source's spend.
-        if is_passing || epoch < self.common.floor.unwrap_or(0) || !self.may_look(lane.tip.born()) {
+        if is_passing || epoch < self.common.floor.unwrap_or(0) || !self.may_look(lane.born()) {
             return;
         }
         // A transfer is filed no earlier than its target was issued, and nothing else matters here.
-        self.look_up(Task::Trace(key), source, (lane.tip.born(), epoch));
+        self.look_up(Task::Trace(key), source, (lane.born(), epoch));
     }
 
     /// Has each of a purse's lanes followed to its end by a look-up that began after `since`. False once all are.
@@ -182,9 +183,9 @@ impl Purses {
     pub(super) fn source_settled(&mut self, key: Key, notes: &Notes) {
         let (lane, transfer) = (&self.lanes[key], notes.sent_to(&self.lanes[key].tip));
         if let Some(source) = lane.tip.hold.filter(|_| transfer.is_some()) {
-            self.met_half(lane.place, source.nullifier, None);
+            self.mind(Sign::Half(lane.place, source.nullifier, None));
         }
-        self.release_hold(key, transfer);
+        self.lanes.end_hold(key, transfer);
     }
 
     /// A source is older than the hold that names it. So a pass over all of the purse's lanes that began
@@ -200,7 +201,7 @@ impl Purses {
             || missed.is_some_and(|missed| missed < began)
             || planted!(self, TakesAnUnknownSourceForDust);
         if is_whole {
-            return self.release_hold(key, None);
+            return self.lanes.end_hold(key, None);
         }
         if place == Place::Common {
             self.fall_behind();
@@ -224,18 +225,10 @@ impl Purses {
             if lane.tip.hold == Some(source) {
                 let incoming = notes.and_then(|it| it.sent_to(&lane.tip));
                 transfer.take_if(|_| incoming.is_some() && lane.place == place);
-                self.release_hold(key, incoming);
+                self.lanes.end_hold(key, incoming);
             }
         }
-        transfer.inspect(|it| self.met_half(place, source.nullifier, Some(it.amount.nanos())));
-    }
-
-    pub(super) fn release_hold(&mut self, key: Key, transfer: Option<Transfer>) {
-        self.lanes.edit(key, |lane| {
-            if lane.tip.hold.take().is_some() {
-                (lane.tip.incoming, lane.live.source_missed) = (transfer, None);
-                lane.live.pause = Backoff::default();
-            }
-        });
+        transfer
+            .inspect(|it| self.mind(Sign::Half(place, source.nullifier, Some(it.amount.nanos()))));
     }
 }

@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::jobs::Task;
-use super::lanes::{Lane, Place, Shelf};
+use super::lanes::{Lane, Place, Shelf, keys};
 use super::{JobId, Key, Mark, Purpose, Purses, Send, limits};
 use crate::{Millis, after};
 
@@ -55,7 +55,7 @@ impl Purses {
     /// How much of a lane's money may go to homes. Half of each purse stays out of them (F16).
     pub(super) fn room_at_homes(&self, lane: &Lane) -> u64 {
         let is_for_calls = matches!(lane.place, Place::Held(_))
-            && self.scene.is_current(lane.tip.born())
+            && self.scene.is_current(lane.born())
             && self.scene.homes.are_in_use();
         let sum = self.lanes.sum(lane.place);
         let most = if planted!(self, GivesAllAHome) { sum.value } else { sum.value / 2 };
@@ -131,16 +131,14 @@ impl Purses {
             if !self.has_come(until) {
                 continue;
             }
-            let (mut there, scene) =
-                (self.held_lanes().filter(|it| it.1.home() == home).peekable(), &self.scene);
-            if !self.stays || scene.homes.closed.contains(&home) || there.peek().is_none() {
-                drop(there);
+            let there = keys(self.held_lanes().filter(|it| it.home() == home));
+            if !self.stays || self.scene.homes.closed.contains(&home) || there.is_empty() {
                 self.set_failed(home, None);
                 continue;
             }
-            let free = there.find(|it| self.can_turn(it.1)).map(|it| it.0);
-            drop(there);
-            free.into_iter().for_each(|key| _ = self.turn(key));
+            if let Some(key) = there.into_iter().find(|key| self.can_turn(&self.lanes[*key])) {
+                self.turn(key);
+            }
             self.set_aside(home);
         }
     }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use quietmeter_protocol::Epoch;
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Epoch, Nullifier};
 
 use super::count::Question;
 use super::lanes::{Attempt, Place};
@@ -97,6 +98,9 @@ impl Task {
 pub(super) struct Jobs {
     calls: BTreeMap<JobId, Job>,
     chores: BTreeMap<JobId, Job>,
+    /// When the next chore will be overdue.
+    pub next_due: Option<Millis>,
+    pub trouble: Trouble,
 }
 
 impl Jobs {
@@ -181,7 +185,7 @@ impl Purses {
     /// Asks whether a lane's ticket has been spent.
     pub(super) fn look(&mut self, key: Key) {
         let (lane, now) = (&self.lanes[key], self.scene.epoch);
-        let (ticket, born) = (lane.ticket(), lane.tip.born());
+        let (ticket, born) = (lane.ticket(), lane.born());
         let nullifier = lane.tip.funds.nullifier();
         // Wide searches are rationed. In its own purse a device asks only after its own spends.
         let is_own = matches!(lane.place, Place::Held(_) | Place::Loose)
@@ -193,8 +197,25 @@ impl Purses {
         if lane.attempts.is_empty() && !lane.is_shown && !planted!(self, ReusesALookedUpTicket) {
             self.lanes.edit(key, |lane| lane.is_shown = true);
         }
-        let (job, generation) = (self.start(Task::Look(key)), self.scene.schedule.of(born));
-        let counterfoil = self.counterfoil_to_show(ticket);
+        self.ask_about(Task::Look(key), (ticket, nullifier), born, (from, to));
+    }
+
+    /// The same for a ticket that is on no known lane.
+    pub(super) fn look_up(&mut self, task: Task, it: Address, epochs: (Epoch, Epoch)) {
+        self.ask_about(task, (it.ticket, Some(it.nullifier)), it.ticket.opened(), epochs);
+    }
+
+    fn ask_about(
+        &mut self,
+        task: Task,
+        it: (TicketId, Option<Nullifier>),
+        born: Epoch,
+        epochs: (Epoch, Epoch),
+    ) {
+        let ((ticket, nullifier), (from, to)) = (it, epochs);
+        let counterfoil =
+            self.counterfoil_to_show(ticket).filter(|_| matches!(task, Task::Look(_)));
+        let (job, generation) = (self.start(task), self.scene.schedule.of(born));
         self.effects.push(Effect::Look {
             job,
             ticket,
@@ -203,21 +224,6 @@ impl Purses {
             from,
             to,
             counterfoil,
-        });
-    }
-
-    /// The same for a ticket that is on no known lane.
-    pub(super) fn look_up(&mut self, task: Task, address: Address, (from, to): (Epoch, Epoch)) {
-        let (job, generation) = (self.start(task), self.scene.schedule.of(address.ticket.opened()));
-        let (ticket, nullifier) = (address.ticket, Some(address.nullifier));
-        self.effects.push(Effect::Look {
-            job,
-            ticket,
-            nullifier,
-            generation,
-            from,
-            to,
-            counterfoil: None,
         });
     }
 
@@ -268,7 +274,7 @@ impl Purses {
             (Task::Seed(purse), _) => self.seed_not_found(purse, ending == Ending::NotFound),
             (Task::Read(subject, search, page), _) => self.read_failed(subject, search, page),
             (Task::Signpost(_), _) => self.common.live.pause.fail(now),
-            (Task::Adopt, _) => self.adopted_at = Some(now),
+            (Task::Adopt, _) => self.others.adopted_at = Some(now),
         }
     }
 
@@ -291,10 +297,10 @@ impl Purses {
     }
 
     pub(super) fn fail(&mut self, cause: Cause, holds_up_calls: bool) {
-        let (worst, held_up) = self.trouble.news.unwrap_or((cause, false));
+        let (worst, held_up) = self.jobs.trouble.news.unwrap_or((cause, false));
         let worst = if cause == Cause::Lasting { cause } else { worst };
-        self.trouble.news = Some((worst, held_up || holds_up_calls));
-        self.trouble.since.get_or_insert(self.now);
+        self.jobs.trouble.news = Some((worst, held_up || holds_up_calls));
+        self.jobs.trouble.since.get_or_insert(self.now);
     }
 
     fn leave_open(&mut self, key: Key, spending: Spending, ending: Ending) {
@@ -364,7 +370,7 @@ impl Purses {
         if self.lanes[key].place == Place::Payout {
             return self.payout_not_found(self.lanes[key].ticket(), epoch);
         }
-        let last_chance = self.lanes[key].tip.born().saturating_add(self.scene.lifetime + 1);
+        let last_chance = self.lanes[key].born().saturating_add(self.scene.lifetime + 1);
         if epoch > last_chance {
             self.expire(key);
         }

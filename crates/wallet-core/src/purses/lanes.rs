@@ -1,4 +1,7 @@
 //! All of a device's lanes, indexed so that paying for a call scans none of them.
+//!
+//! A lane's money changes only by a spend or by the transfer that it was held for, and it changes purses only as F2 and
+//! F5 allow. Each of those has a method here, and every other change is asserted to leave the money as it was.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,7 +10,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Epoch, Money, Salt};
 use serde::{Deserialize, Serialize};
 
-use super::note::{Tip, lane_of};
+use super::note::{Notes, Tip, Transfer, lane_of};
 use super::pace::{Backoff, Progress};
 use super::{CallId, JobId, Key, Label, Purpose, PurseId, Scene, Tick};
 use crate::{Millis, after, limits};
@@ -59,6 +62,8 @@ pub(super) struct Attempt {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Lane {
+    #[serde(skip)]
+    pub key: Key,
     pub place: Place,
     pub tip: Tip,
     pub attempts: Vec<Attempt>,
@@ -99,17 +104,15 @@ pub(super) struct Live {
     entry: Option<Entry>,
 }
 
-impl Live {
-    /// For the lane's next ticket.
-    pub fn after(&self, used_at: Millis, doubted: Tick) -> Self {
-        Self { used_at, doubted, followed: self.followed, entry: self.entry, ..Self::default() }
-    }
-}
-
 impl Lane {
     pub fn new(place: Place, tip: Tip, now: Millis) -> Self {
         let live = Live { used_at: now, ..Live::default() };
-        Self { place, tip, attempts: Vec::new(), is_shown: false, is_unchecked: false, live }
+        let (key, attempts, is_shown, is_unchecked) = Default::default();
+        Self { key, place, tip, attempts, is_shown, is_unchecked, live }
+    }
+
+    pub fn born(&self) -> Epoch {
+        self.tip.born()
     }
 
     pub fn ticket(&self) -> TicketId {
@@ -178,7 +181,7 @@ impl Lane {
 
     /// Whether a built-in call can spend it now.
     pub fn is_free(&self, scene: &Scene) -> bool {
-        let born = self.tip.born();
+        let born = self.born();
         self.is_still() && self.tip.hold.is_none() && born <= scene.epoch && scene.is_alive(born)
     }
 
@@ -189,7 +192,7 @@ impl Lane {
 
     /// Whether a paid call could show its note (N14).
     pub fn is_plain(&self, scene: &Scene) -> bool {
-        self.tip.incoming.is_none() && !self.is_shown && scene.is_fresh(self.tip.born())
+        self.tip.incoming.is_none() && !self.is_shown && scene.is_fresh(self.born())
     }
 
     /// How soon it will be free, but for the source of a hold.
@@ -198,12 +201,12 @@ impl Lane {
             Progress::Blocked
         } else if self.is_busy() || self.live.pause.is_on() || self.is_unchecked {
             Progress::Working
-        } else if self.is_promised() || self.tip.born() > scene.epoch {
+        } else if self.is_promised() || self.born() > scene.epoch {
             Progress::Blocked
-        } else if scene.is_alive(self.tip.born()) {
+        } else if scene.is_alive(self.born()) {
             Progress::working_if(self.tip.hold.is_some())
         } else {
-            Progress::working_if(scene.is_beyond_recall(self.tip.born()))
+            Progress::working_if(scene.is_beyond_recall(self.born()))
         }
     }
 
@@ -211,12 +214,12 @@ impl Lane {
         let pays_calls = matches!(self.place, Place::Held(_))
             && !self.is_head()
             && self.is_free(scene)
-            && scene.is_current(self.tip.born());
+            && scene.is_current(self.born());
         let is_at_hand = !self.is_busy() && !self.live.pause.is_on();
         let has_a_call_out = self.open_calls().next().is_some();
         let needs_attention = self.is_unchecked
             || self.tip.hold.is_some()
-            || scene.is_beyond_recall(self.tip.born()) && self.place != Place::Payout
+            || scene.is_beyond_recall(self.born()) && self.place != Place::Payout
             || if has_a_call_out { self.live.is_abandoned } else { self.place == Place::Loose };
         let shelf = match pays_calls {
             true if scene.homes.avoids(self.home()) => Some(Shelf::Aside),
@@ -248,7 +251,7 @@ impl Lane {
 }
 
 /// The free lanes of held purses, but for their heads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Shelf {
     /// It can pay for any call.
     Ready,
@@ -295,7 +298,7 @@ struct Index {
     by_ticket: BTreeMap<TicketId, Key>,
     by_place: BTreeSet<(Place, Key)>,
     sums: BTreeMap<Place, Sum>,
-    shelves: [BTreeSet<(u64, Key)>; 4],
+    shelves: BTreeSet<(Shelf, u64, Key)>,
     offered: BTreeSet<(Element, Key)>,
     holds: BTreeSet<(TicketId, Key)>,
     attention: BTreeSet<Key>,
@@ -305,7 +308,12 @@ struct Index {
     paying: usize,
 }
 
-fn swap<T: Ord>(set: &mut BTreeSet<T>, old: Option<T>, new: Option<T>) {
+fn swap<T: Ord>(
+    set: &mut BTreeSet<T>,
+    both: [Option<Entry>; 2],
+    item: impl Fn(Entry) -> Option<T>,
+) {
+    let [old, new] = both.map(|it| it.and_then(&item));
     if old != new {
         old.map(|old| set.remove(&old));
         set.extend(new);
@@ -322,20 +330,13 @@ impl Index {
             let twin = new.and_then(|new| self.by_ticket.insert(new.ticket, key));
             assert!(twin.is_none(), "a ticket is on one lane, or its money would count twice");
         }
-        swap(&mut self.by_place, old.map(|it| (it.place, key)), new.map(|it| (it.place, key)));
-        for shelf in [Shelf::Ready, Shelf::Spare, Shelf::Dull, Shelf::Aside] {
-            let on =
-                |it: Option<Entry>| Some((it.filter(|it| it.shelf == Some(shelf))?.value, key));
-            swap(&mut self.shelves[shelf as usize], on(old), on(new));
-        }
-        let offered = |it: Option<Entry>| Some((it?.offered?, key));
-        swap(&mut self.offered, offered(old), offered(new));
-        let hold = |it: Option<Entry>| Some((it?.source?, key));
-        swap(&mut self.holds, hold(old), hold(new));
-        let attention = |it: Option<Entry>| it?.needs_attention.then_some(key);
-        swap(&mut self.attention, attention(old), attention(new));
-        let alarm = |it: Option<Entry>| Some((it?.alarm?, key));
-        swap(&mut self.alarms, alarm(old), alarm(new));
+        let both = [old, new];
+        swap(&mut self.by_place, both, |it| Some((it.place, key)));
+        swap(&mut self.shelves, both, |it| Some((it.shelf?, it.value, key)));
+        swap(&mut self.offered, both, |it| Some((it.offered?, key)));
+        swap(&mut self.holds, both, |it| Some((it.source?, key)));
+        swap(&mut self.attention, both, |it| it.needs_attention.then_some(key));
+        swap(&mut self.alarms, both, |it| Some((it.alarm?, key)));
         if let Some(new) = new {
             let sum = self.sums.entry(new.place).or_default();
             (sum.lanes, sum.value) = (sum.lanes + 1, sum.value + new.value);
@@ -368,6 +369,10 @@ pub(super) struct Lanes {
     pub dirty: BTreeSet<Key>,
 }
 
+pub(super) fn keys<'a>(lanes: impl Iterator<Item = &'a Lane>) -> Vec<Key> {
+    lanes.map(|lane| lane.key).collect()
+}
+
 impl std::ops::Index<Key> for Lanes {
     type Output = Lane;
 
@@ -384,7 +389,7 @@ impl Lanes {
     pub fn observe(&mut self, scene: Scene) {
         let is_later = scene.epoch > self.scene.epoch;
         self.scene = scene;
-        for key in Vec::from_iter(self.all.keys().copied()) {
+        for key in keys(self.iter()) {
             let is_late = self.is_too_late(&self[key]);
             self.touch(key, |live| {
                 live.is_abandoned |= is_late;
@@ -403,9 +408,9 @@ impl Lanes {
     }
 
     pub fn insert(&mut self, key: Key, mut lane: Lane) {
-        (lane.live.entry, lane.live.is_abandoned) = (None, self.is_too_late(&lane));
+        (lane.key, lane.live.entry, lane.live.is_abandoned) = (key, None, self.is_too_late(&lane));
         assert!(self.all.insert(key, lane).is_none(), "keys are not used twice");
-        self.edit(key, |_| ());
+        self.rewrite(key, |_| ());
     }
 
     pub fn remove(&mut self, key: Key) -> Lane {
@@ -415,15 +420,79 @@ impl Lanes {
         lane
     }
 
-    /// Changes what is saved of a lane.
+    /// For a spend of this device's that was charged `charge`, and gave these `notes`.
+    pub fn assert_conserved(&self, key: Key, charge: Money, notes: &Notes) {
+        assert_eq!(self[key].value(), charge.nanos() + notes.total(), "a spend conserves money");
+    }
+
+    /// Gives a lane its next ticket. Unless that `is_sure` to be unspent, it is in doubt from `tick` on.
+    pub fn advance(&mut self, key: Key, tip: Tip, is_sure: bool, tick: Tick) {
+        self.rewrite(key, |lane| {
+            assert_eq!(
+                Some(tip.ticket()),
+                lane.ticket().next(),
+                "a lane's spends are in one order"
+            );
+            assert!(lane.attempts.is_empty(), "no spend of the next ticket has been made");
+            let Live { used_at, followed, entry, .. } = lane.live;
+            (lane.tip, lane.is_shown, lane.is_unchecked) = (tip, false, !is_sure);
+            lane.live = Live { used_at, doubted: tick, followed, entry, ..Live::default() };
+        });
+    }
+
+    /// Frees a lane that is held for a merge, with the `transfer` if its source has sent one.
+    pub fn end_hold(&mut self, key: Key, transfer: Option<Transfer>) {
+        self.rewrite(key, |lane| {
+            if lane.tip.hold.take().is_some() {
+                let is_its_own = transfer.as_ref().is_none_or(|it| it.to == lane.ticket());
+                assert!(is_its_own, "a transfer counts only beside its ticket (N4)");
+                (lane.tip.incoming, lane.live.source_missed) = (transfer, None);
+                lane.live.pause = Backoff::default();
+            }
+        });
+    }
+
+    /// For a lane whose ticket turns up again, in `place`. That `tip` may know how its hold has ended.
+    pub fn meet_again(&mut self, key: Key, place: Place, tip: Tip) {
+        self.rewrite(key, |lane| {
+            assert_eq!(tip.ticket(), lane.ticket(), "it is the same lane");
+            lane.place = place;
+            if lane.tip.hold.is_some() && (lane.live.job.is_none() || tip.incoming.is_some()) {
+                lane.tip = tip;
+            }
+        });
+    }
+
+    /// Takes a lane to where a closing or a page puts it, or gives it up.
+    pub fn move_to(&mut self, key: Key, place: Place) {
+        use Place::{Arriving, Closing, Common, Held, Loose, Returning};
+        let may_go = match (self[key].place, place) {
+            (Held(purse), Closing(it)) => purse == it,
+            (Arriving(..) | Returning(_) | Loose, Common) | (_, Loose) => true,
+            _ => false,
+        };
+        assert!(may_go, "no copy of the wallet would find its money there");
+        self.rewrite(key, |lane| lane.place = place);
+    }
+
+    /// Changes what is saved of a lane, but for its money.
     pub fn edit<T>(&mut self, key: Key, change: impl FnOnce(&mut Lane) -> T) -> T {
-        self.dirty.insert(key);
-        self.change(key, change)
+        let money = |it: &Lane| (it.place, it.ticket(), it.value(), it.tip.hold);
+        self.rewrite(key, |lane| {
+            let (before, result) = (money(lane), change(lane));
+            assert!(money(lane) == before, "only a spend or a page moves money");
+            result
+        })
     }
 
     /// Changes what is not saved.
     pub fn touch<T>(&mut self, key: Key, change: impl FnOnce(&mut Live) -> T) -> T {
         self.change(key, |lane| change(&mut lane.live))
+    }
+
+    fn rewrite<T>(&mut self, key: Key, change: impl FnOnce(&mut Lane) -> T) -> T {
+        self.dirty.insert(key);
+        self.change(key, change)
     }
 
     fn change<T>(&mut self, key: Key, change: impl FnOnce(&mut Lane) -> T) -> T {
@@ -442,8 +511,8 @@ impl Lanes {
         self.all.len()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (Key, &Lane)> {
-        self.all.iter().map(|(key, lane)| (*key, lane))
+    pub fn iter(&self) -> impl Iterator<Item = &Lane> {
+        self.all.values()
     }
 
     pub fn find(&self, ticket: TicketId) -> Option<Key> {
@@ -461,17 +530,17 @@ impl Lanes {
         own.map(|(_, key)| *key).find(|key| self[*key].place == place)
     }
 
-    pub fn at(&self, place: Place) -> impl Iterator<Item = (Key, &Lane)> + Clone {
+    pub fn at(&self, place: Place) -> impl Iterator<Item = &Lane> + Clone {
         let keys = self.index.by_place.range((place, Key::MIN)..=(place, Key::MAX));
-        keys.map(|(_, key)| (*key, &self[*key]))
+        keys.map(|(_, key)| &self[*key])
     }
 
     pub fn keys_at(&self, place: Place) -> Vec<Key> {
-        self.at(place).map(|(key, _)| key).collect()
+        keys(self.at(place))
     }
 
     pub fn tips_at(&self, place: Place) -> Vec<Tip> {
-        self.at(place).map(|(_, lane)| lane.tip.clone()).collect()
+        self.at(place).map(|lane| lane.tip.clone()).collect()
     }
 
     pub fn sum(&self, place: Place) -> Sum {
@@ -485,7 +554,8 @@ impl Lanes {
 
     /// The values and keys of the lanes on a shelf that hold at least `least`, smallest first.
     pub fn shelf(&self, shelf: Shelf, least: u64) -> impl DoubleEndedIterator<Item = (u64, Key)> {
-        self.index.shelves[shelf as usize].range((least, Key::MIN)..).copied()
+        let lanes = self.index.shelves.range((shelf, least, 0)..=(shelf, u64::MAX, Key::MAX));
+        lanes.map(|it| (it.1, it.2))
     }
 
     /// Those that can pay for a call of `need` at once: first those with homes, each kind smallest first.

@@ -24,9 +24,11 @@ mod amending;
 mod annex;
 mod calls;
 mod closing;
+mod closure;
 mod common;
 mod count;
 mod crossing;
+mod encoding;
 mod goals;
 mod held;
 mod holds;
@@ -34,10 +36,10 @@ mod homes;
 mod jobs;
 mod lanes;
 mod limits;
-mod mending;
 #[cfg(test)]
 mod model;
 mod note;
+mod others;
 mod overdue;
 mod overflow;
 mod pace;
@@ -47,6 +49,7 @@ mod payouts;
 #[cfg(test)]
 mod released;
 mod renewal;
+mod repair;
 mod rooms;
 mod scene;
 mod search;
@@ -55,7 +58,6 @@ mod shortage;
 mod sparing;
 mod spend;
 mod stored;
-mod strays;
 mod supply;
 mod thrift;
 mod totals;
@@ -63,7 +65,7 @@ mod upkeep;
 mod withdrawing;
 mod witness;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quietmeter_credit::TicketId;
@@ -76,18 +78,19 @@ pub use self::allowances::{
 };
 use self::calls::Calls;
 pub use self::calls::{Closing, Demand, Unpaid};
-use self::closing::Closure;
+use self::closure::Closure;
 use self::common::Common;
 pub use self::common::{Bridged, Funding};
-use self::count::Count;
+pub use self::encoding::Damaged;
 pub use self::goals::Goal;
 use self::goals::Wish;
 use self::held::Held;
 pub use self::homes::Homes;
+use self::jobs::Jobs;
 pub use self::jobs::{Cause, Ending, Reach};
-use self::jobs::{Jobs, Trouble};
-use self::lanes::{Lanes, Place};
+use self::lanes::{Lanes, Place, keys};
 pub use self::note::{Funds, Lead, Mark, Note, Notes, Opening, Transfer, label_of};
+use self::others::Others;
 pub use self::overdue::Awaited;
 use self::pace::Backoff;
 pub use self::pages::{PageId, PageKeys, Paper, PurseId};
@@ -98,7 +101,6 @@ use self::search::{Search, Subject};
 pub use self::settle::Mismatch;
 pub use self::sparing::{Tenure, sparing_reserve};
 pub use self::spend::{Draft, Label, Own, Purpose, Send, Spent};
-pub use self::stored::Damaged;
 pub use self::totals::Totals;
 pub use self::withdrawing::Withdrawn;
 use crate::money::PayoutNews;
@@ -191,14 +193,8 @@ pub struct Purses {
     wishes: BTreeMap<CallId, Wish>,
     jobs: Jobs,
     searches: BTreeMap<Subject, Search>,
-    /// When the newest search for each purse's last page began.
-    surveyed: BTreeMap<PurseId, Tick>,
-    counts: BTreeMap<PurseId, Count>,
-    /// The purses of this wallet's other processes, and the tickets that they are drawing from.
-    neighbours: BTreeSet<TicketId>,
+    others: Others,
     allowances: allowances::Live,
-    adopted_at: Option<Millis>,
-    trouble: Trouble,
     homes: homes::Live,
     witness: witness::Live,
     effects: Vec<Effect>,
@@ -208,8 +204,6 @@ pub struct Purses {
     ticks: Tick,
     now: Millis,
     alarm: Option<Millis>,
-    /// When the next chore will be overdue.
-    next_due: Option<Millis>,
     /// Something has happened that upkeep may depend on. No paid call sets it, so none pays for a scan.
     is_stirred: bool,
     /// When all lanes were last read.
@@ -234,21 +228,16 @@ impl Purses {
             wishes: BTreeMap::new(),
             jobs: Jobs::default(),
             searches: BTreeMap::new(),
-            surveyed: BTreeMap::new(),
-            counts: BTreeMap::new(),
-            neighbours: BTreeSet::new(),
+            others: Others::default(),
             allowances: allowances::Live::default(),
-            adopted_at: None,
-            trouble: Trouble::default(),
             homes: homes::Live::default(),
             witness: witness::Live::default(),
             effects: Vec::new(),
             dirty: BTreeMap::new(),
-            last_key: stored::COMMON,
+            last_key: common::COMMON,
             ticks: 0,
             now,
             alarm: None,
-            next_due: None,
             is_stirred: true,
             scanned_at: 0,
             random: StdRng::from_seed(setup.seed),
@@ -297,7 +286,7 @@ impl Purses {
         // A merge's source must not go to a call between its halves. An expired target gets no second half, and looking
         // it up first would keep its closing from ever finding it at rest.
         let oldest = self.scene.epoch.saturating_sub(self.scene.lifetime);
-        self.attend(|it| it.tip.hold.is_some() && !it.is_unchecked && it.tip.born() >= oldest);
+        self.attend(|it| it.tip.hold.is_some() && !it.is_unchecked && it.born() >= oldest);
         self.try_failed_homes();
         self.serve();
         // A command that only calls looks nothing up beside its spend, unless it must.
@@ -315,7 +304,7 @@ impl Purses {
     /// When to [poll](Self::poll) again if nothing else happens.
     pub fn wake_at(&self) -> Option<Millis> {
         let lanes = self.lanes.alarms().next().map(|(at, _)| at);
-        [lanes, self.alarm, self.next_due].into_iter().flatten().min()
+        [lanes, self.alarm, self.jobs.next_due].into_iter().flatten().min()
     }
 
     /// Whether no job is out.
@@ -385,7 +374,7 @@ impl Purses {
 
     /// Credit ages by epochs, however short those are, so no pause outlasts one (F14).
     fn end_pauses(&mut self) {
-        for key in Vec::from_iter(self.lanes.iter().map(|it| it.0)) {
+        for key in keys(self.lanes.iter()) {
             self.lanes.touch(key, |live| live.pause.end());
         }
         self.common.live.pause.end();

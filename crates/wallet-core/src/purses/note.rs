@@ -76,6 +76,47 @@ pub struct Notes {
     pub target: Option<[u8; 15]>,
 }
 
+impl Notes {
+    /// All the money in them.
+    pub(super) fn total(&self) -> u64 {
+        let issued = self.lanes.iter().chain([&self.next]).map(|it| it.amount);
+        issued.chain(self.transfer.iter().map(|it| it.amount)).map(Money::nanos).sum()
+    }
+
+    pub(super) fn mark(&self) -> Option<Mark> {
+        if let Some(Lead::Mark(mark)) = self.lead { Some(mark) } else { None }
+    }
+
+    /// The source that the next ticket is held for. A transfer of nothing is how a spend names it.
+    pub(super) fn hold(&self) -> Option<Address> {
+        let (Some(Lead::Nullifier(nullifier)), Some(transfer)) = (self.lead, &self.transfer) else {
+            return None;
+        };
+        (transfer.amount == Money::ZERO).then_some(Address { ticket: transfer.to, nullifier })
+    }
+
+    /// The lane as this spend leaves it.
+    pub(super) fn tip(&self) -> Tip {
+        Tip { hold: self.hold(), ..self.next.clone().into() }
+    }
+
+    /// The transfer of a merge's second half, if that is for `tip`.
+    pub(super) fn sent_to(&self, tip: &Tip) -> Option<Transfer> {
+        let is_it = self.target.is_none() || self.target == tip.nullifier().map(label_of);
+        self.merged().filter(|it| it.to == tip.ticket() && is_it).cloned()
+    }
+
+    /// The transfer of a merge's second half.
+    pub(super) fn merged(&self) -> Option<&Transfer> {
+        self.transfer.as_ref().filter(|it| it.amount > Money::ZERO && self.crossing().is_none())
+    }
+
+    /// A transfer to a gate or a room.
+    pub(super) fn crossing(&self) -> Option<&Transfer> {
+        self.transfer.as_ref().filter(|_| matches!(self.mark(), Some(Mark::Gate | Mark::Room)))
+    }
+}
+
 /// What tells a merge's target from another ticket with its number (F23).
 pub fn label_of(nullifier: Nullifier) -> [u8; 15] {
     *nullifier.0.as_bytes().first_chunk().expect("it is longer")

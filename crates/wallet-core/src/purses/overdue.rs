@@ -65,7 +65,7 @@ impl Purses {
     pub(super) fn due(&self, task: &Task) -> Millis {
         let is_proving = task.awaited() == Awaited::Proof;
         let time = if is_proving { limits::PROVING_TIME } else { limits::CHORE_TIME };
-        after(self.now, time * (1 << self.trouble.overdue.min(limits::CHORE_DOUBLINGS)))
+        after(self.now, time * (1 << self.jobs.trouble.overdue.min(limits::CHORE_DOUBLINGS)))
     }
 
     /// Ends the chores whose time is up, as if their answers were lost.
@@ -77,8 +77,8 @@ impl Purses {
         let (late, others): (Vec<_>, Vec<_>) = chores
             .map(|(job, due, task)| (job, due, task.awaited()))
             .partition(|it| it.1 <= self.now && !planted!(self, WaitsForEver));
-        self.trouble.overdue += u32::from(!late.is_empty());
-        self.next_due = others.into_iter().map(|it| it.1).filter(|due| *due > self.now).min();
+        self.jobs.trouble.overdue += u32::from(!late.is_empty());
+        self.jobs.next_due = others.into_iter().map(|it| it.1).filter(|due| *due > self.now).min();
         for (job, _, awaited) in late {
             let lost = Ending::Failed { reach: Reach::InDoubt, cause: Cause::Unreachable };
             self.ended(job, lost, self.now);
@@ -89,7 +89,7 @@ impl Purses {
 
     /// What is under way, with the number of each. This reads every lane, so it is not for the paying path.
     pub fn awaited(&self) -> BTreeMap<Awaited, usize> {
-        let lanes = self.lanes.iter().filter_map(|(_, lane)| match &lane.live {
+        let lanes = self.lanes.iter().filter_map(|lane| match &lane.live {
             live if live.paying.is_some() => Some(Awaited::Call),
             live if live.is_running || lane.is_promised() => Some(Awaited::Spend),
             live => live.pause.is_on().then_some(Awaited::Retry),

@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
+use super::encoding::{Damaged, decode, decode_first, encode};
 use super::pages::{Gate, PageId, Sheet, TEXT_BYTES, Text};
 use super::rooms::Parts;
-use super::stored::{Damaged, decode, decode_first, encode};
 
 const PACKED: u8 = 2;
 const EXTENDED: u8 = 3;

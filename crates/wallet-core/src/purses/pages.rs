@@ -5,23 +5,24 @@ use std::collections::BTreeMap;
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Epoch, Filing, Money, Page, PageName};
+use quietmeter_protocol::{Counterfoil, Epoch, Filing, Money, Page, PageName};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::Scene;
 use super::allowances::Allowances;
 use super::annex::Annex;
+use super::encoding::encode;
 use super::limits::TIP_BYTES;
-use super::note::{Address, Tip};
-use super::payouts::{Payout, RETURNED, Reference};
-use super::rooms::Rooms;
-use super::stored::encode;
+use super::note::{Address, Note, Tip};
 
 const NONCE_BYTES: usize = 12;
 const TAG_BYTES: usize = 16;
 /// The most text that a page holds.
 pub(super) const TEXT_BYTES: usize = Page::MAX_BYTES - NONCE_BYTES - TAG_BYTES;
+
+/// In place of the page that listed a rest, for the money of a payout that has come back.
+pub(super) const RETURNED: u64 = u64::MAX;
 
 /// A purse is named by the first ticket of its first lane, the head.
 pub type PurseId = TicketId;
@@ -140,6 +141,11 @@ impl Listing {
             + 44 * self.references.len()
     }
 
+    /// Whether it lists a purse that no closing has left a rest of.
+    pub fn is_drawn(&self, purse: PurseId) -> bool {
+        self.purses.get(&purse).is_some_and(|it| it.basis().is_none())
+    }
+
     pub fn leaves_bytes(&self) -> usize {
         self.leaves.iter().map(|(ticket, amount)| leaf_bytes(*ticket, *amount)).sum()
     }
@@ -192,6 +198,37 @@ impl Listed {
         if let Start::Rest(_, tips) = &self.start { tips.len() } else { 0 }
     }
 }
+
+/// A payout whose ticket has no refund ticket yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Payout {
+    pub note: Note,
+    /// `None` unless it is known to have been made.
+    pub paid: Option<Paid>,
+    /// The epoch in which a gateway last answered about it.
+    pub asked_in: Epoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Paid {
+    pub epoch: Epoch,
+    pub counterfoil: Option<Counterfoil>,
+}
+
+/// A payee's reference, which a page has bound to one payout.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Reference {
+    pub payout: PurseId,
+    pub amount: Money,
+    /// When the payout was found to be redeemed, or beyond asking about.
+    pub closed_in: Option<Epoch>,
+}
+
+/// The tickets whose spends are to leave room. Each is a room, with its note, or a gate.
+///
+/// A page lists a gate here before anything is sent to it. Earlier releases stop at that page, and so never take the
+/// transfer for a merge's, or use the gate up.
+pub(super) type Rooms = BTreeMap<TicketId, Option<Note>>;
 
 /// A gate is used up by whatever passes, so one lane at a time may send to it (F9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,19 +5,15 @@
 //! knows whose it is.
 
 use quietmeter_protocol::{Counterfoil, Epoch, Money, Payee, Voucher, void_ages};
-use serde::{Deserialize, Serialize};
 
-use super::common::Common;
+use super::common::{Common, Heard};
 use super::jobs::Task;
 use super::lanes::Place;
 use super::pace::{Backoff, Progress};
-use super::pages::{Listed, Listing, Start};
+use super::pages::{Listed, Listing, Paid, Payout, RETURNED, Start};
 use super::{Effect, JobId, Key, Note, Purpose, PurseId, Purses, Tick, limits};
 use crate::Millis;
 use crate::money::PayoutNews;
-
-/// In place of the page that listed a rest, for the money of a payout that has come back.
-pub(super) const RETURNED: u64 = u64::MAX;
 
 /// A gateway's word that a ticket was paid out, with a claim that this account has made.
 #[derive(Clone, Debug)]
@@ -27,39 +23,6 @@ pub struct PaidOut {
     pub counterfoil: Option<Counterfoil>,
     /// Checked, if one came with it.
     pub voucher: Option<Voucher>,
-}
-
-/// A payout whose ticket has no refund ticket yet.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Payout {
-    pub note: Note,
-    /// `None` unless it is known to have been made.
-    pub paid: Option<Paid>,
-    /// The epoch in which a gateway last answered about it.
-    pub asked_in: Epoch,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Paid {
-    pub epoch: Epoch,
-    pub counterfoil: Option<Counterfoil>,
-}
-
-/// A payee's reference, which a page has bound to one payout.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Reference {
-    pub payout: PurseId,
-    pub amount: Money,
-    /// When the payout was found to be redeemed, or beyond asking about.
-    pub closed_in: Option<Epoch>,
-}
-
-/// What this device has itself heard of a payout. A page that it takes over may know less.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Heard {
-    amount: Money,
-    paid: Option<Paid>,
-    pub vouchers: Vec<Voucher>,
 }
 
 /// How pages name a reference.
@@ -192,7 +155,7 @@ impl Purses {
             common.spends = common.spends.max(limits::COMMON_SPENDS);
         }
         self.hear_of(ticket, amount, voucher).paid = paid;
-        self.trouble.since = None;
+        self.jobs.trouble.since = None;
         match scene.is_current(born) {
             true => self.lanes.touch(key, |live| live.pause = Backoff::default()),
             // The ledger has yet to close it, and the crossing waits for that.

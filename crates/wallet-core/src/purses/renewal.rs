@@ -54,12 +54,12 @@ impl Purses {
     fn left_undone(&self, epoch: Epoch) -> Option<Unrenewed> {
         let (scene, allowances) = (&self.scene, &self.common.listing.allowances);
         let sum = |is_it: &dyn Fn(&Lane) -> bool| -> u64 {
-            let lanes = self.lanes.iter().map(|it| it.1).filter(|it| is_it(it));
-            let alive = lanes.filter(|it| scene.is_alive(it.tip.born()) && !self.is_unfunded(it));
+            let lanes = self.lanes.iter().filter(|it| is_it(it));
+            let alive = lanes.filter(|it| scene.is_alive(it.born()) && !self.is_unfunded(it));
             alive.map(Lane::value).filter(|it| *it > scene.merge_cost() + scene.cost(1)).sum()
         };
         let unlisted = sum(&|it| matches!(it.place, Place::Arriving(..)));
-        let uncrossed = sum(&|it| it.place == Place::Common && !scene.is_current(it.tip.born()));
+        let uncrossed = sum(&|it| it.place == Place::Common && !scene.is_current(it.born()));
         let all = sum(&|it| !matches!(it.place, Place::Payout | Place::Loose))
             + allowances.left().saturating_sub(allowances.owed());
         let is_paged =

@@ -3,22 +3,14 @@
 //! While calls hold some of an old generation's money, the rest crosses ahead of it. The gate that it does not fill
 //! leaves *room*, which is then a gate like any other: a page gives it to one lane, and that lane's transfer uses it up.
 
-use std::collections::BTreeMap;
-
 use quietmeter_credit::TicketId;
 use serde::{Deserialize, Serialize};
 
 use super::allowances::Lagging;
 use super::lanes::Lane;
 use super::note::{MOST, lane_of, money};
-use super::pages::{Gate, Listing};
+use super::pages::{Gate, Listing, Rooms};
 use super::{Funds, Key, Note, Notes, Purses, Send, limits};
-
-/// The tickets whose spends are to leave room. Each is a room, with its note, or a gate.
-///
-/// A page lists a gate here before anything is sent to it. Earlier releases stop at that page, and so never take the
-/// transfer for a merge's, or use the gate up.
-pub(super) type Rooms = BTreeMap<TicketId, Option<Note>>;
 
 /// What a listing has only during a crossing in parts. Pages and records have it last, in versions of their own.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -94,7 +86,7 @@ impl Purses {
     /// Whether a page of this `cost` would leave too little in a lane to send to its gate. It would be dropped as dust, and
     /// the gate with it, which the money that crosses later needs.
     pub(super) fn would_waste_a_gate(&self, lane: &Lane, cost: u64) -> bool {
-        !self.scene.is_current(lane.tip.born())
+        !self.scene.is_current(lane.born())
             && lane.value() <= cost + 4 * self.scene.merge_cost()
             && self.has_a_gate(lane)
     }

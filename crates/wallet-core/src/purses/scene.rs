@@ -58,6 +58,11 @@ impl Scene {
         self.schedule.of(born) == self.generation()
     }
 
+    /// Whether a note of that age can be spent in this generation.
+    pub(super) fn is_usable(&self, born: Epoch) -> bool {
+        self.is_alive(born) && self.is_current(born)
+    }
+
     /// Whether a paid call, which has the shortest lookback, can show a note of that age.
     pub(super) fn is_fresh(&self, born: Epoch) -> bool {
         (born..=born.saturating_add(1)).contains(&self.epoch) && self.is_current(born)

@@ -4,51 +4,17 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Money, Refund};
 
 use super::jobs::{Cause, Task};
-use super::lanes::{Lane, Live, Place};
-use super::note::{Address, Tip, label_of, lane_of};
+use super::lanes::{Lane, Place};
+use super::note::{Address, Tip, lane_of};
 use super::pages::{Gate, Listed, Start};
+use super::repair::Sign;
 use super::spend::Own;
-use super::{Effect, JobId, Key, Lead, Mark, Note, Notes, Purpose, Purses, Spent, Transfer};
+use super::{Effect, JobId, Key, Mark, Note, Notes, Purpose, Purses, Spent};
 use crate::Millis;
 
 /// A signed refund ticket that does not settle the spend which it names.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Mismatch;
-
-impl Notes {
-    pub(super) fn mark(&self) -> Option<Mark> {
-        if let Some(Lead::Mark(mark)) = self.lead { Some(mark) } else { None }
-    }
-
-    /// The source that the next ticket is held for. A transfer of nothing is how a spend names it.
-    pub(super) fn hold(&self) -> Option<Address> {
-        let (Some(Lead::Nullifier(nullifier)), Some(transfer)) = (self.lead, &self.transfer) else {
-            return None;
-        };
-        (transfer.amount == Money::ZERO).then_some(Address { ticket: transfer.to, nullifier })
-    }
-
-    /// The lane as this spend leaves it.
-    pub(super) fn tip(&self) -> Tip {
-        Tip { hold: self.hold(), ..self.next.clone().into() }
-    }
-
-    /// The transfer of a merge's second half, if that is for `tip`.
-    pub(super) fn sent_to(&self, tip: &Tip) -> Option<Transfer> {
-        let is_it = self.target.is_none() || self.target == tip.nullifier().map(label_of);
-        self.merged().filter(|it| it.to == tip.ticket() && is_it).cloned()
-    }
-
-    /// The transfer of a merge's second half.
-    pub(super) fn merged(&self) -> Option<&Transfer> {
-        self.transfer.as_ref().filter(|it| it.amount > Money::ZERO && self.crossing().is_none())
-    }
-
-    /// A transfer to a gate or a room.
-    pub(super) fn crossing(&self) -> Option<&Transfer> {
-        self.transfer.as_ref().filter(|_| matches!(self.mark(), Some(Mark::Gate | Mark::Room)))
-    }
-}
 
 impl Purses {
     /// Takes in the checked refund ticket that ends a spend or a look-up, and the notes in it. The
@@ -77,7 +43,11 @@ impl Purses {
         Ok(match job.task {
             Task::Spend(key, spending) => {
                 let has_won = own.as_ref().is_some_and(|own| Some(own.salt) == spending.salt);
-                let (home, born) = (self.lanes[key].home(), self.lanes[key].tip.born());
+                // An allowance's pages are its holders' word, and may give a lane a false value.
+                if let Some(own) = own.as_ref().filter(|_| has_won && self.has_deposits()) {
+                    self.lanes.assert_conserved(key, own.charge, &notes);
+                }
+                let (home, born) = (self.lanes[key].home(), self.lanes[key].born());
                 let has_won_its_home = has_won && spending.is_answered;
                 if has_won_its_home {
                     self.home_works(home);
@@ -120,7 +90,7 @@ impl Purses {
     /// believed (C11).
     fn own_spend(&self, key: Key, refund: &Refund, notes: &Notes) -> Result<Option<Own>, Mismatch> {
         let (lane, schedule) = (&self.lanes[key], &self.scene.schedule);
-        let born = lane.tip.born();
+        let born = lane.born();
         // The epoch says whose key signed it, and an earlier generation's may have been stolen.
         let is_in_time = refund.epoch >= born && schedule.of(refund.epoch) == schedule.of(born);
         if !is_in_time || Some(notes.next.ticket) != lane.ticket().next() {
@@ -194,7 +164,7 @@ impl Purses {
         let goes_on = match place {
             Place::Loose if is_foreign => false,
             Place::Loose => {
-                self.follow_stray(key, &notes);
+                self.mind(Sign::Spent(key, &notes));
                 false
             }
             Place::Stray => !is_foreign,
@@ -261,37 +231,31 @@ impl Purses {
             self.paid_a_fee(own);
         }
         if own.purpose != Purpose::Page {
-            (self.trouble.since, self.trouble.overdue) = (None, 0);
+            (self.jobs.trouble.since, self.jobs.trouble.overdue) = (None, 0);
         }
     }
 
     fn follow(&mut self, key: Key, notes: Notes, is_sure: bool, was_a_call: bool) {
         let (mark, tip, is_a_merge) = (notes.mark(), notes.tip(), notes.merged().is_some());
-        self.watch_merge(key, &notes);
+        self.mind(Sign::Spent(key, &notes));
         let (lane, now) = (&self.lanes[key], self.now);
         let (place, spent, address) = (lane.place, lane.ticket(), lane.tip.address());
-        let used_at = if was_a_call { now } else { lane.live.used_at };
         let next = if self.lanes.find(tip.ticket()).is_some() {
             self.lanes.remove(key);
             self.put(place, tip, is_sure)
         } else {
             let tick = self.tick();
-            self.drop_stray(tip.nullifier());
-            self.lanes.edit(key, |lane| {
-                (lane.tip, lane.is_shown, lane.is_unchecked) = (tip, false, !is_sure);
-                lane.live = Live::after(&lane.live, used_at, tick);
-            });
+            self.lanes.advance(key, tip, is_sure, tick);
+            if was_a_call {
+                self.lanes.touch(key, |live| live.used_at = now);
+            }
             key
         };
         let opened_in = match (mark, place) {
             (Some(Mark::SamePurse), _) => Some(place),
-            // A copy with an old head has taken this ticket for a stray, and may never file a page (F23).
-            (Some(Mark::Common), Place::Common) => Some(place),
+            // A copy with an old head may have taken a common ticket for a stray, and never file a page (F23).
+            (Some(Mark::Common), Place::Common | Place::Stray) => Some(Place::Common),
             (Some(Mark::Common), Place::Closing(purse)) => Some(Place::Returning(purse)),
-            (Some(Mark::Common), Place::Stray) => {
-                self.made_up(notes.lanes.iter().map(|it| it.amount.nanos()).sum());
-                Some(Place::Common)
-            }
             _ => None,
         };
         if let Some(place) = opened_in {
@@ -308,19 +272,11 @@ impl Purses {
 
     /// Adds a lane. One that has its ticket already takes its place, with the spends that it has out.
     pub(super) fn put(&mut self, place: Place, tip: Tip, is_sure: bool) -> Key {
-        self.drop_stray(tip.nullifier());
         let has_room = self.make_room_for(place, &tip);
         let key = match self.lanes.find(tip.ticket()) {
             Some(twin) if !has_room => return twin,
             Some(key) => {
-                self.lanes.edit(key, |lane| {
-                    lane.place = place;
-                    if lane.tip.hold.is_some()
-                        && (lane.live.job.is_none() || tip.incoming.is_some())
-                    {
-                        lane.tip = tip;
-                    }
-                });
+                self.lanes.meet_again(key, place, tip);
                 key
             }
             None => {
@@ -337,14 +293,12 @@ impl Purses {
 
     /// Forgets the lanes in `place`, but for those on which this device has something open.
     pub(super) fn abandon(&mut self, place: Place) {
-        if place != Place::Payout {
-            self.keep_strays(place.purse(), self.lanes.tips_at(place));
-        }
+        self.mind(Sign::GivenUp(place));
         for key in self.lanes.keys_at(place) {
             let lane = &self.lanes[key];
             let keeps = !lane.attempts.is_empty() && !planted!(self, ForgetsOpenSpends);
             if lane.is_busy() || keeps {
-                self.lanes.edit(key, |lane| lane.place = Place::Loose);
+                self.lanes.move_to(key, Place::Loose);
             } else {
                 self.lanes.remove(key);
             }
@@ -436,7 +390,7 @@ impl Purses {
             // This copy may be old, and the store may have forgotten how the money moved on.
             Place::Held(purse) if !planted!(self, TrustsAnOldCopy) => self.expire_in(purse, key),
             Place::Closing(purse)
-                if self.closings[&purse].is_own && !planted!(self, TrustsAnOldCopy) =>
+                if self.closings[&purse].is_own() && !planted!(self, TrustsAnOldCopy) =>
             {
                 self.distrust(purse)
             }

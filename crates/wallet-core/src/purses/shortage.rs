@@ -42,13 +42,13 @@ struct Means {
 impl Purses {
     /// What a lane adds to another of this generation that it is merged into.
     fn net(&self, lane: &Lane) -> u64 {
-        let counts = self.scene.is_alive(lane.tip.born()) && self.scene.is_current(lane.tip.born());
+        let counts = self.scene.is_usable(lane.born());
         if counts { lane.value().saturating_sub(self.scene.merge_cost()) } else { 0 }
     }
 
     fn stock(&self, place: Place) -> Stock {
         let mut stock = Stock::default();
-        for (_, lane) in self.lanes.at(place) {
+        for lane in self.lanes.at(place) {
             let is_blocked = self.progress_of(lane) == Progress::Blocked;
             *if is_blocked { &mut stock.later } else { &mut stock.soon } +=
                 self.net(lane).saturating_sub(self.tools_price(lane));
@@ -80,18 +80,18 @@ impl Purses {
         let has_room = self.common.listing.purses.len() < limits::PURSES;
         if common.soon >= need && has_room && self.lanes.len() < limits::DEVICE_LANES / 2 {
             let scene = self.scene.clone();
-            let merges = self.merge_all(Place::Common, |lane| scene.is_current(lane.tip.born()));
+            let merges = self.merge_all(Place::Common, |lane| scene.is_current(lane.born()));
             if merges > 0 || self.progress_at(Place::Common) == Progress::Working {
                 return Progress::Working;
             }
         }
         // The lanes that are set aside come last, and not while a running call will free another.
-        let will_return = |(_, lane): (Key, &Lane)| {
+        let will_return = |lane: &Lane| {
             lane.live.paying.is_some_and(|it| elapsed(it.1, self.now) < TIER_PATIENCE)
                 && lane.value() >= need + self.tools_price(lane)
                 && !self.is_aside(lane)
         };
-        if self.held_lanes().any(|it| self.is_aside(it.1)) {
+        if self.held_lanes().any(|it| self.is_aside(it)) {
             if self.coming(need) > 0 || self.held_lanes().any(will_return) {
                 self.wake(after(self.now, TIER_PATIENCE));
                 return Progress::Done;
@@ -125,13 +125,13 @@ impl Purses {
         let place = Place::Held(purse);
         // One lane is no source, and pays for the last split or renewal instead.
         let is_enough = |net: u64, cost: u64| net > 0 && net + cost >= need;
-        let lanes = self.lanes.at(place).filter(|it| with_all || !self.is_aside(it.1));
-        let soon = lanes.clone().filter(|it| self.progress_of(it.1) != Progress::Blocked);
-        if !is_enough(soon.map(|it| self.net(it.1)).sum(), self.scene.cost(1)) {
+        let lanes = self.lanes.at(place).filter(|it| with_all || !self.is_aside(it));
+        let soon = lanes.clone().filter(|it| self.progress_of(it) != Progress::Blocked);
+        if !is_enough(soon.map(|it| self.net(it)).sum(), self.scene.cost(1)) {
             return false;
         }
-        let free = lanes.filter(|(_, it)| it.is_free(&self.scene) && self.net(it) > 0);
-        let mut free = Vec::from_iter(free.map(|(key, lane)| (self.net(lane), key)));
+        let free = lanes.filter(|it| it.is_free(&self.scene) && self.net(it) > 0);
+        let mut free = Vec::from_iter(free.map(|lane| (self.net(lane), lane.key)));
         free.sort_by_key(|it| Reverse(*it));
         let is_merging = |(key, it): &(Key, &Spending)| {
             let lane = &self.lanes[*key];
@@ -181,7 +181,7 @@ impl Purses {
         let will_return = |lane: &Lane| {
             lane.live.paying.is_some() && lane.value() >= need + self.tools_price(lane)
         };
-        if is_patient && self.held_lanes().any(|it| will_return(it.1)) {
+        if is_patient && self.held_lanes().any(will_return) {
             return match self.claim_a_share(need, tick) {
                 Progress::Done => self.wait_for_calls(tick, since, need),
                 claiming => claiming,
@@ -257,7 +257,7 @@ impl Purses {
         }
     }
 
-    pub(super) fn held_lanes(&self) -> impl Iterator<Item = (Key, &Lane)> {
+    pub(super) fn held_lanes(&self) -> impl Iterator<Item = &Lane> {
         self.held.keys().flat_map(|id| self.lanes.at(Place::Held(*id)))
     }
 
@@ -268,8 +268,7 @@ impl Purses {
 
     /// Whether a page could list the lanes that its calls have. Otherwise closing it would free nothing before they end.
     fn has_room_for_its_rest(&self, purse: PurseId) -> bool {
-        let busy =
-            self.lanes.at(Place::Held(purse)).filter(|it| it.1.live.paying.is_some()).count();
+        let busy = self.lanes.at(Place::Held(purse)).filter(|it| it.live.paying.is_some()).count();
         let unlisted = self.closings.iter().filter(|it| it.1.basis.is_none());
         let before: usize = unlisted.map(|it| self.lanes.sum(Place::Closing(*it.0)).lanes).sum();
         busy == 0 || self.sheet_bytes() + (before + busy) * limits::TIP_BYTES < limits::SHEET_BYTES
@@ -281,7 +280,7 @@ impl Purses {
         for (purse, closure) in &self.closings {
             let later = self.stock(Place::Closing(*purse)).later;
             means.later += later;
-            means.contested += if closure.is_own { 0 } else { later };
+            means.contested += if closure.is_own() { 0 } else { later };
         }
         for purse in self.held.keys() {
             let Stock { soon, later } = self.stock(Place::Held(*purse));
@@ -364,7 +363,7 @@ impl Purses {
             Some((_, began)) => began < since || elapsed(began, self.now) > LONG_CALL,
             None => lane.progress(&self.scene) == Progress::Blocked,
         };
-        self.lanes.iter().map(|(_, lane)| lane).filter(stays).map(measure).sum()
+        self.lanes.iter().filter(stays).map(measure).sum()
     }
 
     /// Holds later calls back if the end of those that overtook this one would be enough.

@@ -13,8 +13,9 @@ use super::{Effect, Funds, JobId, Key, Mark, Note, Paper, Purses, Transfer};
 use crate::{Millis, limits};
 
 /// What a spend is for. All but calls and payouts are built-in calls.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Default, Serialize, Deserialize)]
 pub enum Purpose {
+    #[default]
     Call,
     /// A call that someone else sends.
     Signed,
@@ -130,7 +131,7 @@ impl Spent {
 }
 
 /// What is kept of a spend while its job is out.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Spending {
     pub purpose: Purpose,
     pub reserve: Money,
@@ -177,26 +178,15 @@ impl Purses {
         let left = lane.value().checked_sub(reserve + send.as_ref().map_or(0, Send::total));
         assert!(left.is_some_and(|left| left + reserve <= MOST), "a spend fits its lane (N5)");
         assert!(lane.tip.hold.is_none(), "a held ticket waits for its source (C12)");
-        let (born, epoch) = (lane.tip.born(), scene.epoch);
+        let (born, epoch) = (lane.born(), scene.epoch);
         let generation = scene.schedule.of(born);
         let named = scene.schedule.named(generation, epoch);
         let (funds, incoming, reserve) =
             (lane.tip.funds.clone(), lane.tip.incoming.clone(), money(reserve));
-        let spending = Spending {
-            purpose,
-            reserve,
-            epoch,
-            named,
-            digest: Element::default(),
-            label: Label::default(),
-            salt: None,
-            is_answered: false,
-            source: None,
-            asks_for_room: matches!(send, Some(Send::Gate { mark: Mark::Room, .. })),
-            opens: if let Some(Send::Split { count, .. }) = send { count.into() } else { 0 },
-            yields: (0, 0),
-            filing: None,
-        };
+        let asks_for_room = matches!(send, Some(Send::Gate { mark: Mark::Room, .. }));
+        let opens = if let Some(Send::Split { count, .. }) = send { count.into() } else { 0 };
+        let spending =
+            Spending { purpose, reserve, epoch, named, asks_for_room, opens, ..<_>::default() };
         let job = self.start(Task::Spend(key, spending));
         let most = left.unwrap_or_default() + reserve.nanos();
         let (next_home, page) = (self.give_homes(key, purpose, &mut send, most), None);
@@ -251,7 +241,7 @@ impl Purses {
         mark: Mark,
     ) -> &mut Spending {
         assert!(count.is_power_of_two() && each <= MOST, "a split has one shape (N14)");
-        let generation = self.scene.schedule.of(self.lanes[key].tip.born());
+        let generation = self.scene.schedule.of(self.lanes[key].born());
         let opened = self.scene.schedule.named(generation, self.scene.epoch);
         let first = TicketId::first(opened, self.new_lanes(key));
         let send = Send::Split { count: count as u8, each: money(each), first, home: 0, mark };
@@ -263,7 +253,7 @@ impl Purses {
         // Two runs of one snapshot of a machine have the same randomness, and a ticket whose spend the store has
         // forgotten is split again. Neither may give a number twice.
         let chance = self.random.random::<u64>();
-        let hash = blake3::hash(&super::stored::encode(&(self.lanes[key].ticket(), chance)));
+        let hash = blake3::hash(&super::encoding::encode(&(self.lanes[key].ticket(), chance)));
         u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is longer")) << 6
     }
 

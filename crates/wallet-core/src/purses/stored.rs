@@ -1,8 +1,6 @@
 //! What a device saves: one small record for each lane and purse, and one for the common purse.
 //!
-//! A record, like the text of a page, is a version byte and then postcard. That form has no names, so any
-//! change to a type in it needs a new version, and a reader for the old one. The common purse's record may be followed
-//! by its annex and strays, with a version byte of their own, which release 0.4.0 takes for padding.
+//! The common purse's record may be followed by its annex and strays, with a version byte of their own.
 //!
 //! During a crossing in parts, a record that says so is of version 2, so that no earlier release drops a room. That of
 //! the common purse then ends with its [`Parts`].
@@ -10,31 +8,20 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::closing::Closure;
-use super::common::Common;
+use super::closure::Closure;
+use super::common::{COMMON, Common};
+use super::encoding::{Damaged, decode, decode_first, encode};
 use super::held::Held;
-use super::lanes::{Lane, Place};
+use super::lanes::{Lane, Place, keys};
 use super::pages::Listed;
+use super::repair::Sign;
 use super::rooms::Parts;
 use super::{Funds, Key, Purpose, PurseId, Purses, Scene, Setup};
 use crate::Millis;
 
-const VERSION: u8 = 1;
 const WITH_ROOM: u8 = 2;
-/// The key of the common purse's record.
-pub(super) const COMMON: Key = 0;
-
-/// Records that this release cannot go on from.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Damaged {
-    #[error("a record of the wallet's purses has version {0}, so it needs a later release")]
-    Version(u8),
-    #[error("the records of the wallet's purses are damaged")]
-    Unreadable,
-}
 
 #[derive(Serialize, Deserialize)]
 enum Record<'a> {
@@ -49,9 +36,8 @@ impl Record<'_> {
         let mut bytes = encode(self);
         let has_room = match self {
             Self::Common(common) => {
-                let Common { annex, strays, fragile, listing, .. } = &**common;
-                bytes.extend(encode(&(annex, strays, fragile)));
-                let parts = Some(listing.parts()).filter(|it| *it != Parts::default());
+                bytes.extend(encode(&common.repair));
+                let parts = Some(common.listing.parts()).filter(|it| *it != Parts::default());
                 bytes.extend(parts.iter().flat_map(encode));
                 parts.is_some()
             }
@@ -75,32 +61,12 @@ impl Record<'_> {
             && !rest.is_empty()
         {
             let (common, (more, parts)) = (common.to_mut(), decode_first(rest)?);
-            (common.annex, common.strays, common.fragile) = more;
+            common.repair = more;
             if bytes[0] == WITH_ROOM {
                 common.listing.set_parts(decode(parts)?);
             }
         }
         Ok(record)
-    }
-}
-
-pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(512);
-    bytes.push(VERSION);
-    postcard::to_extend(value, bytes).expect("it is plain data")
-}
-
-/// Bytes after the value are a page's padding.
-pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
-    decode_first(bytes).map(|it| it.0)
-}
-
-/// The value, and the bytes after it.
-pub(super) fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Damaged> {
-    match bytes.split_first() {
-        Some((&VERSION, rest)) => postcard::take_from_bytes(rest).map_err(|_| Damaged::Unreadable),
-        Some((&version, _)) => Err(Damaged::Version(version)),
-        None => Err(Damaged::Unreadable),
     }
 }
 
@@ -117,33 +83,37 @@ impl Purses {
             purses.last_key = purses.last_key.max(key);
             purses.load(key, Record::read(&bytes)?)?;
         }
-        let has_its_purse = |(place, _)| match place {
-            Place::Held(purse) => purses.held.contains_key(&purse),
-            Place::Closing(purse) | Place::Returning(purse) => purses.closings.contains_key(&purse),
-            _ => true,
-        };
-        let payouts = BTreeSet::from_iter(purses.lanes.at(Place::Payout).map(|it| it.1.ticket()));
-        if !purses.lanes.places().all(has_its_purse)
-            || !payouts.iter().eq(purses.common.listing.payouts.keys())
-        {
+        if !purses.is_whole() {
             return Err(Damaged::Unreadable);
         }
         purses.lanes.dirty.clear();
         purses.edit_common();
         // Nobody is waiting for these spends now, and they may have been accepted.
-        let is_open = |lane: &Lane| lane.open_attempts().any(|it| it.purpose != Purpose::Signed);
-        for key in Vec::from_iter(purses.lanes.iter().filter(|it| is_open(it.1)).map(|it| it.0)) {
+        let is_open = |lane: &&Lane| lane.open_attempts().any(|it| it.purpose != Purpose::Signed);
+        for key in keys(purses.lanes.iter().filter(is_open)) {
             purses.doubt(key);
         }
         let is_filing = |lane: &Lane| {
             !lane.is_head() && lane.open_attempts().any(|it| it.purpose == Purpose::Page)
         };
-        if purses.lanes.iter().any(|it| is_filing(it.1)) {
+        if purses.lanes.iter().any(is_filing) {
             purses.fall_behind();
         }
         purses.suspect_expired_lanes();
         purses.common.live.has_an_unlisted_purse = !purses.unlisted_purses().is_empty();
         Ok(purses)
+    }
+
+    /// Whether each lane has its purse, and each payout its lane.
+    fn is_whole(&self) -> bool {
+        let has_its_purse = |(place, _)| match place {
+            Place::Held(purse) => self.held.contains_key(&purse),
+            Place::Closing(purse) | Place::Returning(purse) => self.closings.contains_key(&purse),
+            _ => true,
+        };
+        let payouts = BTreeSet::from_iter(self.lanes.at(Place::Payout).map(Lane::ticket));
+        self.lanes.places().all(has_its_purse)
+            && payouts.iter().eq(self.common.listing.payouts.keys())
     }
 
     fn load(&mut self, key: Key, record: Record) -> Result<(), Damaged> {
@@ -188,6 +158,7 @@ impl Purses {
     /// The records to write or delete, since the last call. Write each batch whole or not at all, and
     /// after all earlier ones.
     pub fn changes(&mut self) -> Vec<(Key, Option<Vec<u8>>)> {
+        assert!(self.is_whole(), "these records would not open again");
         let lanes = std::mem::take(&mut self.lanes.dirty).into_iter().map(|key| (key, None));
         let dirty = std::mem::take(&mut self.dirty).into_iter().chain(lanes);
         dirty.map(|(key, purse)| (key, self.record(key, purse))).collect()
@@ -197,13 +168,8 @@ impl Purses {
     pub fn records(&self) -> Vec<(Key, Vec<u8>)> {
         let held = self.held.iter().map(|(id, it)| (it.key, Some(*id)));
         let closings = self.closings.iter().map(|(id, it)| (it.key, Some(*id)));
-        let keys = self
-            .lanes
-            .iter()
-            .map(|it| (it.0, None))
-            .chain(held)
-            .chain(closings)
-            .chain([(COMMON, None)]);
+        let lanes = self.lanes.iter().map(|it| (it.key, None));
+        let keys = lanes.chain(held).chain(closings).chain([(COMMON, None)]);
         keys.filter_map(|(key, purse)| Some((key, self.record(key, purse)?))).collect()
     }
 
@@ -236,10 +202,10 @@ impl Purses {
         let setup = Setup { created: None, stays: false, patience: self.patience, seed: [0; 32] };
         let other = Self::open(setup, self.scene.clone(), records, self.now)?;
         // Its spends there would pass for this device's own, whose merges it knows both halves of.
-        for (purse, _) in other.closings.iter().filter(|it| !it.1.is_own) {
-            if other.lanes.at(Place::Closing(*purse)).any(|it| !it.1.attempts.is_empty()) {
+        for (purse, _) in other.closings.iter().filter(|it| !it.1.is_own()) {
+            if other.lanes.at(Place::Closing(*purse)).any(|it| !it.attempts.is_empty()) {
                 self.lose(*purse);
-                if self.closings.get(purse).is_some_and(|it| it.is_own) {
+                if self.closings.get(purse).is_some_and(|it| it.is_own()) {
                     self.discard(*purse);
                 }
             }
@@ -255,7 +221,7 @@ impl Purses {
             !self.held.contains_key(purse)
                 && !self.closings.contains_key(purse)
                 && self.common.listing.purses.get(purse).is_none_or(|it| it.basis().is_none())
-                && lanes.all(|it| !self.is_next(it.1.ticket()))
+                && lanes.all(|it| !self.is_next(it.ticket()))
         };
         let taken = Vec::from_iter(other.held.keys().copied().filter(is_clear));
         for purse in &taken {
@@ -280,10 +246,10 @@ impl Purses {
             }
         }
         let mut given_up = BTreeMap::<_, Vec<_>>::new();
-        for stray in other.common.strays.iter().filter(|it| !self.is_on_a_lane(&it.tip)) {
-            given_up.entry(stray.purse).or_default().push(stray.tip.clone());
+        for (purse, tip) in other.common.repair.strays().filter(|it| !self.is_on_a_lane(it.1)) {
+            given_up.entry(purse).or_default().push(tip.clone());
         }
-        for (_, lane) in other.lanes.iter() {
+        for lane in other.lanes.iter() {
             let is_taken = match lane.place {
                 Place::Held(purse) => taken.contains(&purse),
                 Place::Closing(purse) | Place::Returning(purse) => closings.contains(&purse),
@@ -311,9 +277,7 @@ impl Purses {
         }
         self.edit_common().listing.allowances.learn_from(&other.common.listing.allowances);
         self.learn_payouts_from(&other.common);
-        given_up.into_iter().for_each(|(purse, tips)| self.keep_strays(purse, tips));
-        self.edit_common().fragile.extend(&other.common.fragile);
-        other.common.annex.delivered.iter().for_each(|(key, note)| self.keep_delivered(*key, note));
+        self.mind(Sign::Adopted(&other.common.repair, given_up));
         // This device may not have followed their draws yet.
         let tick = self.tick();
         self.catch_up(tick);
@@ -328,9 +292,9 @@ impl Purses {
         &mut self,
         records: impl IntoIterator<Item = (Key, Vec<u8>)>,
     ) -> Result<(), Damaged> {
-        self.neighbours.clear();
+        self.others.neighbours.clear();
         for (_, bytes) in records {
-            self.neighbours.extend(match Record::read(&bytes)? {
+            self.others.neighbours.extend(match Record::read(&bytes)? {
                 Record::Held(purse, _) => Some(purse),
                 Record::Lane(lane)
                     if lane.attempts.iter().any(|it| it.purpose == Purpose::Draw) =>
@@ -353,10 +317,10 @@ impl Purses {
         });
         let places = [Place::Closing(purse), Place::Returning(purse)];
         let mut lanes = places.into_iter().flat_map(|it| other.lanes.at(it));
-        closure.is_own
+        closure.is_own()
             && !self.held.contains_key(&purse)
             && !self.closings.contains_key(&purse)
             && (knows_no_more || self.common.listing.purses.get(&purse).is_some_and(is_listed))
-            && lanes.all(|it| !self.is_next(it.1.ticket()))
+            && lanes.all(|it| !self.is_next(it.ticket()))
     }
 }

@@ -35,7 +35,7 @@ impl Purses {
             self.keep_within_the_cap();
             self.spare_the_rest();
             if self.common.live.has_an_unlisted_purse {
-                if !self.is_caught_up() && self.trouble.since.is_none() {
+                if !self.is_caught_up() && self.jobs.trouble.since.is_none() {
                     return;
                 }
                 self.review_held(false);
@@ -210,8 +210,7 @@ impl Purses {
     fn free_heads(&self) -> impl Iterator<Item = Key> {
         let heads = self.held.keys().filter_map(|id| self.lanes.head_of(*id, Place::Held(*id)));
         heads.filter(|key| {
-            self.lanes[*key].is_free(&self.scene)
-                && self.scene.is_current(self.lanes[*key].tip.born())
+            self.lanes[*key].is_free(&self.scene) && self.scene.is_current(self.lanes[*key].born())
         })
     }
 
@@ -366,10 +365,7 @@ impl Purses {
         let is_full = self.common.listing.purses.len() >= limits::PURSES
             || self.is_ended()
             || self.lanes.len() + limits::DRAW_LANES > limits::DEVICE_LANES;
-        let free = self.lanes.at(Place::Common).filter(|(_, lane)| {
-            lane.is_free(scene) && !lane.tip.is_entry() && scene.is_current(lane.tip.born())
-        });
-        let largest = free.map(|(key, lane)| (lane.value(), key)).max();
+        let largest = self.drawable().map(|lane| (lane.value(), lane.key)).max();
         let Some((value, key)) = largest.filter(|it| it.0 >= need + 2 * scene.cost(1) && !is_full)
         else {
             return false;
@@ -380,20 +376,17 @@ impl Purses {
             self.calls.needs().into_iter().filter(|it| *it != need && 2 * least(*it) <= spare);
         let others = others.map(|it| (it, self.lacking(it, self.wanted(it)))).filter(|it| it.1 > 0);
         let classes = Vec::from_iter(others.chain([(need, lacking)]));
-        let for_class = |(need, lanes): &(u64, usize)| {
-            (self.lane_size(*need) + scene.cost(0))
-                .saturating_mul((*lanes).min(limits::PURSE_LANES) as u64)
+        let in_lanes_of = |size: &dyn Fn(u64) -> u64| {
+            let each = classes.iter().map(|it| (size(it.0), it.1.min(limits::PURSE_LANES) as u64));
+            each.map(|it| it.0.saturating_mul(it.1)).fold(0, u64::saturating_add).min(MOST)
         };
-        let wanted = classes.iter().map(for_class).fold(0, u64::saturating_add).min(MOST);
+        let (wanted, bare) =
+            (in_lanes_of(&|it| self.lane_size(it) + scene.cost(0)), in_lanes_of(&least));
         let each = classes.iter().map(|it| least(it.0)).fold(for_head, u64::max);
         let share = self.lanes.sum(Place::Common).value / limits::DRAW_SHARE;
         // A split's count is a power of two, so up to half of a lane is left over.
         let ample = (2 * wanted).min(spare - spare / 3).max(wanted + wanted / 7);
         // What one device takes to spare, another may lack. That one would then close its purse.
-        let for_class = |(need, lanes): &(u64, usize)| {
-            least(*need).saturating_mul((*lanes).min(limits::PURSE_LANES) as u64)
-        };
-        let bare = classes.iter().map(for_class).fold(0, u64::saturating_add).min(MOST);
         let ample = if self.others().next().is_some() { ample.min(bare + bare / 7) } else { ample };
         let most = self.most_to_draw(need).max(3 * bare);
         let amount = share.max(ample + for_head).min(most);

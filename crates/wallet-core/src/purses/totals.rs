@@ -64,7 +64,7 @@ impl Totals {
     /// Of the slots of one wallet. The common purse counts as the one that is furthest on knows it.
     pub fn of(slots: &[&Purses]) -> Self {
         let rank = |it: &&&Purses| {
-            let tickets = it.lanes.at(Place::Common).map(|it| u64::from(it.1.ticket().index()));
+            let tickets = it.lanes.at(Place::Common).map(|it| u64::from(it.ticket().index()));
             (it.common_progress(), it.has_followed_all(), tickets.sum::<u64>())
         };
         let Some(view) = slots.iter().rev().max_by_key(rank) else { return Self::default() };
@@ -78,7 +78,7 @@ impl Totals {
         (totals.withdrawn, totals.withdrawn_in_doubt) = (listing.withdrawn, listing.in_doubt);
         totals.dust = listing.dust;
         let fee = slots.iter().map(|it| it.common.paid_fee.nanos()).max().unwrap_or(0);
-        totals.undropped = lanes.iter().map(|it| it.1.value()).filter(|it| *it <= 3 * fee).sum();
+        totals.undropped = lanes.iter().map(|it| it.value()).filter(|it| *it <= 3 * fee).sum();
         let received = listing.leaves.iter().filter(|it| it.0.index() > 0);
         (totals.granted, totals.received) =
             (listing.allowances.granted, received.map(|it| it.1.nanos()).sum());
@@ -150,9 +150,9 @@ impl Totals {
                 None => {}
             }
         }
-        lanes.iter().for_each(|it| totals.add(it.1, view));
-        let counted = BTreeSet::from_iter(lanes.iter().map(|it| it.1.ticket()));
-        let all = slots.iter().flat_map(|it| it.lanes.iter()).map(|it| it.1);
+        lanes.iter().for_each(|it| totals.add(it, view));
+        let counted = BTreeSet::from_iter(lanes.iter().map(|it| it.ticket()));
+        let all = slots.iter().flat_map(|it| it.lanes.iter());
         let unheard = all.filter(|it| it.place != Place::Payout && !counted.contains(&it.ticket()));
         totals.unheard = unheard.map(Lane::pending).sum();
         totals.owed = listing.allowances.owed().min(totals.balance);
@@ -176,7 +176,7 @@ impl Totals {
         }
         let pending = lane.pending();
         let may_be_renewed = lane.is_unchecked && pending > 0;
-        if !scene.is_alive(lane.tip.born()) && !may_be_renewed {
+        if !scene.is_alive(lane.born()) && !may_be_renewed {
             self.lapsed += lane.value() - lane.reserved();
             self.pending += lane.reserved();
             return;
@@ -185,7 +185,7 @@ impl Totals {
         self.pending += pending;
         self.lanes += 1;
         if lane.value() > scene.merge_cost() {
-            self.lasts_until(lane.tip.born(), scene);
+            self.lasts_until(lane.born(), scene);
         }
     }
 
@@ -217,7 +217,7 @@ impl Purses {
     fn has_followed_all(&self) -> bool {
         let is_followed =
             |it: &Lane| (!it.is_unchecked || it.pending() > 0) && !self.is_tracing(it);
-        self.lanes.at(Place::Common).all(|it| is_followed(it.1))
+        self.lanes.at(Place::Common).all(is_followed)
     }
 
     /// The nano-dollars that it lists as having come from another account, each with the epoch of its lane.

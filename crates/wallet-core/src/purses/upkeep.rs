@@ -4,7 +4,7 @@ use quietmeter_protocol::Epoch;
 
 use super::amending::Amendment;
 use super::jobs::Task;
-use super::lanes::Place;
+use super::lanes::{Place, keys};
 use super::pace::{Backoff, Progress};
 use super::pages::{Sheet, TEXT_BYTES, Text};
 use super::{Effect, PageId, Paper, Purses, Tick, limits};
@@ -69,12 +69,12 @@ impl Purses {
     pub(super) fn rescue(&mut self) {
         let before = (self.scene.epoch + 1).saturating_sub(self.scene.lifetime.div_ceil(2));
         let lanes = self.lanes.at(Place::Common).chain(self.held_lanes());
-        self.renew_among(lanes.map(|it| it.0).collect(), before);
+        self.renew_among(keys(lanes), before);
     }
 
     pub(super) fn merge_common(&mut self) -> Progress {
         let scene = self.scene.clone();
-        self.merge_all(Place::Common, |lane| scene.is_current(lane.tip.born()));
+        self.merge_all(Place::Common, |lane| scene.is_current(lane.born()));
         self.progress_at(Place::Common)
     }
 
@@ -202,7 +202,7 @@ impl Purses {
         let other =
             self.others().filter(|(_, it)| it.most > enough).map(|(id, it)| (it.born, id)).min();
         match (own, other) {
-            _ if self.closings.values().any(|it| !it.is_finished) => return Progress::Blocked,
+            _ if self.closings.values().any(|it| !it.is_finished()) => return Progress::Blocked,
             (Some(purse), _) => self.close_own(purse),
             (None, Some((_, purse))) => self.close_other(purse),
             (None, None) => return self.merge_common(),

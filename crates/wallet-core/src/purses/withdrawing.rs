@@ -7,12 +7,11 @@
 use quietmeter_protocol::{Money, PAYOUT_UNIT, Payee, Voucher};
 
 use super::amending::Amendment;
-use super::goals::Aim;
-use super::lanes::Place;
 use super::note::{MOST, money};
 use super::pace::Progress;
-use super::payouts::{Reference, name_of};
-use super::{CallId, Effect, Mark, Purpose, PurseId, Purses, Tick, limits};
+use super::pages::Reference;
+use super::payouts::name_of;
+use super::{Effect, Mark, Purpose, PurseId, Purses, Tick, limits};
 use crate::money::{Order, Refusal};
 use crate::{Millis, after};
 
@@ -42,13 +41,30 @@ pub(super) struct Withdrawal {
 }
 
 impl Withdrawal {
+    pub fn new(order: Order, most: Option<Money>) -> Self {
+        Self { order, most, drawn: None, purses: None, closed_own: 0 }
+    }
+
     pub fn has_drawn(&self) -> bool {
         self.drawn.is_some()
     }
 }
 
+/// Where an order stands by the newest page.
+enum Stage {
+    /// No payout has its reference.
+    New,
+    /// This payout has it and was never made. It is for another amount, or too old to prove.
+    Unfit(PurseId),
+    /// The payout of its former reference is made, and a page must bind this one to it too.
+    Unbound(Reference),
+    /// Its voucher can be asked for.
+    Bound(PurseId),
+    Paid(Voucher),
+}
+
 /// `Err` is the end, or with `None` a wait for some job.
-type Flow<T> = Result<T, Option<Withdrawn>>;
+pub(super) type Flow<T> = Result<T, Option<Withdrawn>>;
 
 fn refuse<T>(refusal: Refusal) -> Flow<T> {
     Err(Some(Withdrawn::Refused(refusal)))
@@ -59,99 +75,77 @@ fn await_work(progress: Progress) -> Flow<()> {
 }
 
 impl Purses {
-    /// Works towards a voucher until [`Effect::Withdrawn`], or until `id` is released. `most` is the largest
-    /// payout that the provider makes, if it has been asked.
-    pub fn withdraw(&mut self, id: CallId, order: Order, most: Option<Money>, now: Millis) {
-        let withdrawal = Withdrawal { order, most, drawn: None, purses: None, closed_own: 0 };
-        self.wish(id, Aim::Withdraw(Box::new(withdrawal)), now);
+    fn reference(&self, payee: &Payee) -> Option<Reference> {
+        self.common.listing.references.get(&name_of(payee)).copied()
     }
 
-    pub(super) fn is_withdrawing(&self) -> bool {
-        self.wishes.values().any(|it| matches!(it.aim, Aim::Withdraw(_)))
-    }
-
-    /// `None` while it goes on.
     pub(super) fn advance_withdrawal(
         &mut self,
         run: &mut Withdrawal,
         tick: Tick,
         since: Millis,
-    ) -> Option<Withdrawn> {
-        self.voucher_for(run, tick, since).map_or_else(|end| end, |it| Some(Withdrawn::Voucher(it)))
-    }
-
-    fn reference(&self, payee: &Payee) -> Option<Reference> {
-        self.common.listing.references.get(&name_of(payee)).copied()
-    }
-
-    fn voucher_for(&mut self, run: &mut Withdrawal, tick: Tick, since: Millis) -> Flow<Voucher> {
+    ) -> Flow<()> {
         await_work(self.catch_up(tick))?;
-        let Order { amount, payee, instead_of, .. } = run.order.clone();
-        let (own, former) =
-            (self.reference(&payee), instead_of.as_ref().and_then(|it| self.reference(it)));
+        let Order { payee, instead_of, .. } = run.order.clone();
+        let references = [Some(&payee), instead_of.as_ref()].map(|it| self.reference(it?));
         // Its voucher may be void by now. One that this run has drawn needs no asking.
         for open in
-            own.iter().chain(&former).filter(|it| it.closed_in.is_none() && run.drawn.is_none())
+            references.iter().flatten().filter(|it| it.closed_in.is_none() && !run.has_drawn())
         {
             await_work(self.check_payout(open.payout, tick))?;
         }
         // This also files the page that keeps a new payout's counterfoil.
         let tending = self.tend_common();
         await_work(tending)?;
-        if own.zip(former).is_some_and(|(own, former)| own.payout != former.payout) {
-            return refuse(Refusal::HasAnother);
+        match self.stage_of_order(&run.order, references)? {
+            Stage::New => self.begin_payout(run, tick, since, tending),
+            Stage::Unfit(payout) if self.cancel_payout(payout) => Ok(()),
+            Stage::Unfit(_) => refuse(Refusal::UsedUp(payee)),
+            Stage::Unbound(reference) => self.bind(&payee, reference),
+            Stage::Bound(payout) => self.ask_for_voucher(payout, payee),
+            Stage::Paid(voucher) => Err(Some(Withdrawn::Voucher(voucher))),
         }
-        let Some((reference, named)) =
-            own.map(|it| (it, &payee)).or(former.zip(instead_of.as_ref()))
-        else {
-            return match instead_of {
-                Some(former) => refuse(Refusal::NoPayout(former)),
-                None => self.begin_payout(run, tick, since, tending).and(Err(None)),
-            };
+    }
+
+    /// By what pages say of its `own` reference, and of the `former` one that it is to replace.
+    fn stage_of_order(&self, order: &Order, [own, former]: [Option<Reference>; 2]) -> Flow<Stage> {
+        let (reference, named) = match (own, former, &order.instead_of) {
+            (Some(own), Some(former), _) if own.payout != former.payout => {
+                return refuse(Refusal::HasAnother);
+            }
+            (Some(own), ..) => (own, &order.payee),
+            (None, Some(former), Some(named)) => (former, named),
+            (None, None, Some(named)) => return refuse(Refusal::NoPayout(named.clone())),
+            (None, _, None) => return Ok(Stage::New),
         };
         let payout = self.common.listing.payouts.get(&reference.payout);
         let is_made = payout.is_none_or(|it| it.paid.is_some());
-        let is_provable = payout.is_some_and(|it| {
-            self.scene.is_alive(it.note.born) && self.scene.is_current(it.note.born)
-        });
-        let is_other = amount.is_some_and(|it| it != reference.amount);
-        if !is_made {
+        let is_provable = payout.is_some_and(|it| self.scene.is_usable(it.note.born));
+        let is_other = order.amount.is_some_and(|it| it != reference.amount);
+        match self.voucher(&order.payee) {
             // A proof for a further reference must not be what makes the payout.
-            if let Some(former) = instead_of.as_ref().filter(|_| own.is_none()) {
-                return refuse(Refusal::NoPayout(former.clone()));
-            }
-            if is_other || !is_provable {
-                return if self.cancel_payout(reference.payout) {
-                    Err(None)
-                } else {
-                    refuse(Refusal::UsedUp(payee))
-                };
-            }
-        } else if is_other {
-            return refuse(Refusal::OtherAmount(named.clone(), reference.amount));
-        } else if let Some(voucher) = self.voucher(&payee) {
-            return Ok(voucher.clone());
-        } else if !is_provable {
-            return refuse(Refusal::Closed(named.clone()));
+            _ if !is_made && own.is_none() => refuse(Refusal::NoPayout(named.clone())),
+            _ if !is_made && (is_other || !is_provable) => Ok(Stage::Unfit(reference.payout)),
+            _ if is_other => refuse(Refusal::OtherAmount(named.clone(), reference.amount)),
+            Some(voucher) if is_made => Ok(Stage::Paid(voucher.clone())),
+            _ if !is_provable => refuse(Refusal::Closed(named.clone())),
+            _ if own.is_none() => Ok(Stage::Unbound(reference)),
+            _ => Ok(Stage::Bound(reference.payout)),
         }
-        if own.is_none() {
-            return self.bind(&payee, reference).and(Err(None));
-        }
-        self.ask_for_voucher(reference.payout, payee);
-        Err(None)
     }
 
-    fn ask_for_voucher(&mut self, ticket: PurseId, payee: Payee) {
+    fn ask_for_voucher(&mut self, ticket: PurseId, payee: Payee) -> Flow<()> {
         let key = self.payout_lane(ticket);
         if self.lanes[key].is_free(&self.scene) {
             let draft = self.draft(key, Purpose::Payout, self.lanes[key].value(), None);
             self.effects.push(Effect::PayOut { draft, payee });
         }
+        Ok(())
     }
 
     fn bind(&mut self, payee: &Payee, reference: Reference) -> Flow<()> {
         if planted!(self, PaysOutBeforeThePage) {
-            self.ask_for_voucher(reference.payout, payee.clone());
+            self.ask_for_voucher(reference.payout, payee.clone())?;
         }
         let amendment = Amendment::binding(name_of(payee), reference);
         match self.file_common(amendment).unwrap_or_else(|| self.close_for_fees()) {
@@ -225,10 +219,8 @@ impl Purses {
                 };
             }
         }
-        let lanes =
-            self.lanes.at(Place::Common).filter(|it| self.scene.is_current(it.1.tip.born()));
-        let largest = lanes.filter(|it| it.1.is_movable(&self.scene) && !it.1.tip.is_entry());
-        let (value, key) = largest.map(|(key, lane)| (lane.value(), key)).max().unwrap_or_default();
+        let largest = self.drawable().filter(|it| it.is_movable(&self.scene));
+        let (value, key) = largest.map(|lane| (lane.value(), lane.key)).max().unwrap_or_default();
         let all = value.saturating_sub(kept) / PAYOUT_UNIT.nanos() * PAYOUT_UNIT.nanos();
         let amount = run.order.amount.unwrap_or(money(all).max(PAYOUT_UNIT));
         if amount > most {

@@ -30,7 +30,7 @@ impl Purses {
     /// Whether a check would have met any copy that has paid from the purses of this wallet's processes.
     pub fn has_asked_witnesses(&self, is_thorough: bool) -> bool {
         let has_paid = !self.held.is_empty() && self.calls.least_need(self.now).is_some();
-        self.neighbours.is_empty() && (is_thorough || !has_paid)
+        self.others.neighbours.is_empty() && (is_thorough || !has_paid)
     }
 
     /// For a device that stays. No command can ask about its lanes while it has them.
@@ -48,7 +48,7 @@ impl Purses {
         let Some(until) = self.witness.awaited_until else { return Progress::Done };
         let is_asked =
             |it: &Lane| it.is_unchecked && it.live.pause.setbacks == 0 && !it.live.is_running;
-        let waits = self.held_lanes().any(|it| is_asked(it.1)) && !self.has_come(until);
+        let waits = self.held_lanes().any(is_asked) && !self.has_come(until);
         self.witness.awaited_until = waits.then_some(until);
         Progress::working_if(waits)
     }

@@ -7,7 +7,7 @@ use quietmeter_protocol::Generation;
 
 use crate::purses::amending::Amendment;
 use crate::purses::jobs::{Cause, Task};
-use crate::purses::lanes::{Lane, Place};
+use crate::purses::lanes::{Lane, Place, keys};
 use crate::purses::pace::Progress;
 use crate::purses::{Ending, JobId, Key, Note, Purpose, PurseId, Purses, Tick, Unpaid};
 use crate::{Millis, after};
@@ -108,7 +108,7 @@ impl Purses {
             _ => self.end_it(purses, since),
         };
         let is_stalled =
-            progress == Progress::Blocked && !self.lanes.iter().any(|it| it.1.live.is_running);
+            progress == Progress::Blocked && !self.lanes.iter().any(|it| it.live.is_running);
         // A goal ends at a blocked visit. If it did at a stalled one, no short command would ever see that fail.
         self.allowances.run.is_blocked =
             progress == Progress::Blocked && (!is_stalled || planted!(self, LeavesAStalledVisit));
@@ -159,12 +159,12 @@ impl Purses {
         for note in Vec::from_iter(self.book().taken.iter().filter(is_new).cloned()) {
             self.put(Place::Common, note.into(), false);
         }
-        let is_due = |lane: &Lane| {
+        let is_due = |lane: &&Lane| {
             matches!(lane.place, Place::Common | Place::Arriving(..))
-                && self.scene.schedule.of(lane.tip.born()) <= generation
+                && self.scene.schedule.of(lane.born()) <= generation
         };
         let mut progress = Progress::Done;
-        for key in Vec::from_iter(self.lanes.iter().filter(|it| is_due(it.1)).map(|it| it.0)) {
+        for key in keys(self.lanes.iter().filter(is_due)) {
             if self.lanes[key].is_movable(&self.scene) {
                 self.take_lane(key);
             }
@@ -223,7 +223,7 @@ impl Purses {
         let key = self.lanes.find(note.ticket).expect("it was just there");
         if is_a_source {
             // The spend that takes a lane sends nothing.
-            return self.release_hold(key, None);
+            return self.lanes.end_hold(key, None);
         }
         self.fall_behind();
         let place = self.lanes[key].place;

@@ -13,22 +13,50 @@ use crate::purses::{Effect, Mark, Note, Purpose, Purses, Tick, limits};
 /// The grant that this device is making.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Grant {
-    /// When the owner ordered it. `None` if it is owed.
-    pub order: Option<Tick>,
-    pub to: Option<AllowanceId>,
+    pub ground: Ground,
     pub amount: u64,
-    /// If the owner has named it.
-    pub name: Option<OrderName>,
-    /// The lane that this device has split off for it.
-    pub ticket: Option<TicketId>,
-    /// What pages had bound when this device last knew that none binds that lane.
+    pub stage: Stage,
+    /// What pages had bound when this device last knew that none binds its lane.
     pub granted: u64,
-    pub closed_own: usize,
+    closed_own: usize,
+}
+
+/// Why it is made.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Ground {
+    /// The owner has ordered it, for a new allowance unless it is `to` one.
+    Ordered { since: Tick, to: Option<AllowanceId>, name: Option<OrderName> },
+    /// A recall has brought it back from this allowance (L7).
+    Owed(AllowanceId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// Getting its amount into one common lane, and splitting that.
+    Raising,
+    /// It has this lane, until a page binds or frees that.
+    SetAside(TicketId),
 }
 
 impl Grant {
-    pub fn new(order: Option<Tick>, to: Option<AllowanceId>, amount: u64) -> Self {
-        Self { order, to, amount, name: None, ticket: None, granted: 0, closed_own: 0 }
+    pub fn new(ground: Ground, amount: u64) -> Self {
+        Self { ground, amount, stage: Stage::Raising, granted: 0, closed_own: 0 }
+    }
+
+    fn to(&self) -> Option<AllowanceId> {
+        match self.ground {
+            Ground::Ordered { to, .. } => to,
+            Ground::Owed(number) => Some(number),
+        }
+    }
+
+    /// When it was ordered, if it was.
+    fn since(&self) -> Option<Tick> {
+        if let Ground::Ordered { since, .. } = self.ground { Some(since) } else { None }
+    }
+
+    fn is_owed(&self) -> bool {
+        self.since().is_none()
     }
 }
 
@@ -76,12 +104,11 @@ impl Purses {
             Some(Err(_)) => return Progress::Done,
             None => {}
         }
-        let name = self.allowances.repeats.name;
-        self.allowances
-            .grant
-            .get_or_insert(Grant { name, ..Grant::new(Some(since), to, amount.nanos()) });
-        let is_its_turn = self.allowances.grant.is_some_and(|it| it.order == Some(since));
-        if is_its_turn && let Some(outcome) = self.advance_grant(tending) {
+        let ground = Ground::Ordered { since, to, name: self.allowances.repeats.name };
+        let grant = self.allowances.grant.get_or_insert(Grant::new(ground, amount.nanos()));
+        if grant.since() == Some(since)
+            && let Some(outcome) = self.advance_grant(tending)
+        {
             (self.allowances.grant, self.allowances.outcome) = (None, Some((since, outcome)));
             self.tick();
         }
@@ -89,19 +116,17 @@ impl Purses {
     }
 
     pub(super) fn grant_what_is_owed(&mut self, crossing: Progress) -> Progress {
-        let grant = self.allowances.grant;
-        self.allowances.grant =
-            grant.filter(|it| it.order.is_none_or(|since| self.has_a_wish_from(since)));
         let mut open = self.book().open.iter().filter(|it| !self.is_being_ended(*it.0));
         let owed = open.find(|it| it.1.owed >= self.least_grant());
-        let owed = owed.map(|(number, it)| Grant::new(None, Some(*number), it.owed));
+        let owed = owed.map(|(number, it)| Grant::new(Ground::Owed(*number), it.owed));
         // What is owed is not free, so an order that has yet to split waits for it.
         let is_splitting = self.jobs.count(Purpose::Draw) > 0;
         let stays = |it: &Grant| {
-            owed.is_none() || it.order.is_none() || it.ticket.is_some() || is_splitting
+            let may_go_on = owed.is_none() || it.stage != Stage::Raising || is_splitting;
+            it.since().is_none_or(|since| may_go_on && self.has_a_wish_from(since))
         };
         self.allowances.grant = self.allowances.grant.filter(stays).or(owed);
-        if self.allowances.grant.is_none_or(|it| it.order.is_some()) {
+        if !self.allowances.grant.is_some_and(|it| it.is_owed()) {
             return Progress::Done;
         }
         match self.advance_grant(crossing) {
@@ -124,8 +149,8 @@ impl Purses {
     /// `None` while it goes on. The money that is on its way to the common purse is `moving`.
     fn advance_grant(&mut self, moving: Progress) -> Option<Result<AllowanceId, NotAllowed>> {
         let (mut grant, book) = (self.allowances.grant?, self.book());
-        if let Some((number, _)) =
-            book.open.iter().find(|it| grant.ticket.is_some_and(|own| it.1.has(own)))
+        if let Stage::SetAside(ticket) = grant.stage
+            && let Some((number, _)) = book.open.iter().find(|it| it.1.has(ticket))
         {
             return Some(Ok(*number));
         }
@@ -134,7 +159,7 @@ impl Purses {
             // The next page frees what it has set aside, once that split is back.
             return Some(earlier).filter(|_| self.jobs.count(Purpose::Draw) == 0);
         }
-        if let Some(ticket) = grant.ticket {
+        if let Stage::SetAside(ticket) = grant.stage {
             if book.set_aside.iter().any(|it| it.ticket == ticket) {
                 self.allowances.grant = Some(Grant { granted: book.granted, ..grant });
                 let is_paid = self.is_filing_common() || self.payer(0) != Err(None);
@@ -146,20 +171,20 @@ impl Purses {
                 return Some(Err(NotAllowed::InDoubt));
             }
         }
-        (grant.ticket, grant.granted) = (None, book.granted);
+        (grant.stage, grant.granted) = (Stage::Raising, book.granted);
         if let Some((number, ticket)) =
             self.untold_like(&grant).filter(|_| self.jobs.count(Purpose::Draw) == 0)
         {
             self.allowances.grant = Some(grant);
             return self.is_left_untold(ticket).then_some(Ok(number));
         }
-        match grant.to.map(|number| (number, book.open.get(&number))) {
+        match grant.to().map(|number| (number, book.open.get(&number))) {
             None if book.open.len() >= ALLOWANCES => return Some(Err(NotAllowed::TooMany)),
             Some((number, None)) => return Some(Err(NotAllowed::Unknown(number))),
-            Some((number, Some(it))) if grant.order.is_none() && it.owed < grant.amount => {
+            Some((number, Some(it))) if grant.is_owed() && it.owed < grant.amount => {
                 return Some(Ok(number));
             }
-            Some((number, Some(it))) if it.is_altered && grant.order.is_some() => {
+            Some((number, Some(it))) if it.is_altered && !grant.is_owed() => {
                 return Some(Err(NotAllowed::Altered(number)));
             }
             _ if grant.amount < self.least_grant().max(1) => {
@@ -178,7 +203,7 @@ impl Purses {
 
     /// Whether a grant needs more than has crossed, or is for an allowance that has yet to be recalled.
     fn awaits_old_money(&self, grant: &Grant) -> bool {
-        let born = grant.to.and_then(|number| self.book().open.get(&number)?.born);
+        let born = grant.to().and_then(|number| self.book().open.get(&number)?.born);
         self.has_old_money()
             && (self.in_common() < grant.amount.saturating_add(self.kept_beside_a_grant())
                 || born.is_some_and(|it| !self.scene.is_current(it)))
@@ -206,19 +231,13 @@ impl Purses {
             }
             // The fees of a crossing may have come out of what is owed.
             let most = self.in_common().saturating_sub(kept);
-            if grant.order.is_some() || most < self.least_grant().max(1) {
+            if !grant.is_owed() || most < self.least_grant().max(1) {
                 return false;
             }
             grant.amount = most;
         }
-        let scene = &self.scene;
-        let lane = self.lanes.at(Place::Common).find(|(_, it)| {
-            it.is_free(scene)
-                && !it.tip.is_entry()
-                && scene.is_current(it.tip.born())
-                && it.value() >= grant.amount + kept
-        });
-        match lane.map(|it| it.0) {
+        let lane = self.drawable().find(|it| it.value() >= grant.amount + kept);
+        match lane.map(|it| it.key) {
             Some(key) => {
                 self.split(key, Purpose::Draw, (1, grant.amount), Mark::Grant);
                 true
@@ -231,9 +250,9 @@ impl Purses {
     pub(in crate::purses) fn was_set_aside(&mut self, note: &Note, has_won: bool) {
         self.edit_book().set_aside.push(note.clone());
         let grant = self.allowances.grant.as_mut().filter(|it| it.amount == note.amount.nanos());
-        let Some(grant) = grant.filter(|it| has_won && it.ticket.is_none()) else { return };
-        grant.ticket = Some(note.ticket);
-        if let Grant { order: Some(_), to, .. } = *grant {
+        let Some(grant) = grant.filter(|it| has_won && it.stage == Stage::Raising) else { return };
+        grant.stage = Stage::SetAside(note.ticket);
+        if let Ground::Ordered { to, .. } = grant.ground {
             let open = to.and_then(|number| self.book().open.get(&number));
             let (key, ticket) = (open.map_or(key_of(note), |it| it.key), note.ticket);
             let begun = Begun { amount: note.amount, to, key, ticket, is_concluding: false };
@@ -244,16 +263,15 @@ impl Purses {
     /// The grant that the next page can bind, with its lane.
     pub(super) fn binding(&self) -> Option<(Grant, Note)> {
         let (grant, book) = (self.allowances.grant?, self.book());
-        let note = book.set_aside.iter().find(|it| Some(it.ticket) == grant.ticket)?;
+        let note = book.set_aside.iter().find(|it| grant.stage == Stage::SetAside(it.ticket))?;
         let generation = self.scene.schedule.of(note.born);
         let fits = |it: &Allowance| {
-            let is_owed = it.owed >= grant.amount;
             it.born.map_or(it.generation <= generation, |born| {
                 self.scene.schedule.of(born) == generation
-            }) && (grant.order.is_some() || is_owed)
+            }) && (!grant.is_owed() || it.owed >= grant.amount)
         };
         let may_bind = grant
-            .to
+            .to()
             .map_or(book.open.len() < ALLOWANCES, |it| book.open.get(&it).is_some_and(fits));
         (may_bind && self.scene.is_current(note.born) && self.named_like(&grant).is_none())
             .then(|| (grant, note.clone()))
@@ -264,8 +282,8 @@ impl Purses {
         assert_eq!(grant.amount, note.amount.nanos(), "a holder gets what was ordered");
         book.set_aside.retain(|it| it != note);
         book.granted += grant.amount;
-        book.last += u32::from(grant.to.is_none());
-        let number = grant.to.unwrap_or(book.last);
+        book.last += u32::from(grant.to().is_none());
+        let number = grant.to().unwrap_or(book.last);
         let allowance = book.open.entry(number).or_insert(Allowance {
             key: key_of(note),
             allowed: 0,
@@ -279,22 +297,25 @@ impl Purses {
             is_altered: false,
             lagging: <_>::default(),
         });
-        match grant.order {
-            Some(_) => allowance.allowed += grant.amount,
+        match grant.ground {
+            Ground::Ordered { .. } => allowance.allowed += grant.amount,
             // The owner's calls may have used some. That stays owed, unless it is too little to grant.
-            None if allowance.owed >= grant.amount + self.least_grant() => {
+            Ground::Owed(_) if allowance.owed >= grant.amount + self.least_grant() => {
                 allowance.owed -= grant.amount
             }
-            None => allowance.owed = 0,
+            Ground::Owed(_) => allowance.owed = 0,
         }
         (allowance.last, allowance.born) = (note.ticket, Some(note.born));
         allowance.left += grant.amount;
         allowance.undelivered.push(note.clone());
-        match grant.name {
-            Some(name) => self.keep_name(listing, name, number, note.amount),
-            None => listing
-                .references
-                .extend(grant.order.map(|_| self.reference_to(allowance.key, note))),
+        match grant.ground {
+            Ground::Ordered { name: Some(name), .. } => {
+                self.keep_name(listing, name, number, note.amount)
+            }
+            Ground::Ordered { .. } => {
+                listing.references.extend([self.reference_to(allowance.key, note)])
+            }
+            Ground::Owed(_) => {}
         }
     }
 }

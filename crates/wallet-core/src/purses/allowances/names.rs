@@ -6,11 +6,10 @@
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::Money;
 
-use super::granting::Grant;
+use super::granting::{Grant, Ground};
 use super::{AllowanceId, NotAllowed};
 use crate::purses::Purses;
-use crate::purses::pages::Listing;
-use crate::purses::payouts::Reference;
+use crate::purses::pages::{Listing, Reference};
 
 /// The names that the pages keep, each for a lifetime at most.
 const NAMES: usize = 64;
@@ -28,7 +27,7 @@ impl OrderName {
 
     /// What an order is called that its owner has not named, by the ticket of its grant.
     pub fn text_for(grant: TicketId) -> String {
-        blake3::hash(&crate::purses::stored::encode(&grant)).to_hex()[..12].into()
+        blake3::hash(&crate::purses::encoding::encode(&grant)).to_hex()[..12].into()
     }
 
     fn key(self, number: AllowanceId) -> [u8; 16] {
@@ -39,20 +38,22 @@ impl OrderName {
 impl Purses {
     /// How the order with this grant's name has ended, if a page has bound one.
     pub(super) fn named_like(&self, grant: &Grant) -> Option<Result<AllowanceId, NotAllowed>> {
-        let (name, references) = (grant.name?, &self.common.listing.references);
+        let Ground::Ordered { to, name: Some(name), .. } = grant.ground else { return None };
+        let references = &self.common.listing.references;
         let kept = references.range(name.key(0)..=name.key(AllowanceId::MAX)).map(|(key, it)| {
             (AllowanceId::from_be_bytes(*key.last_chunk().expect("it is longer")), it.amount)
         });
         let untold =
             self.untold().filter(|it| OrderName::of(&OrderName::text_for(it.1.payout)) == name);
         let (number, amount) = kept.chain(untold.map(|it| (it.0, it.1.amount))).next()?;
-        let is_it = amount.nanos() == grant.amount && grant.to.is_none_or(|it| it == number);
+        let is_it = amount.nanos() == grant.amount && to.is_none_or(|it| it == number);
         Some(if is_it { Ok(number) } else { Err(NotAllowed::NameTaken(amount, number)) })
     }
 
     /// The key of the allowance into which the order of this name has put `amount`.
     pub fn key_ordered_as(&self, name: OrderName, amount: Money) -> Option<u64> {
-        let grant = Grant { name: Some(name), ..Grant::new(None, None, amount.nanos()) };
+        let grant =
+            Grant::new(Ground::Ordered { since: 0, to: None, name: Some(name) }, amount.nanos());
         self.book().open.get(&self.named_like(&grant)?.ok()?).map(|it| it.key)
     }
 

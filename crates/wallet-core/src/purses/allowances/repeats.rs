@@ -10,12 +10,11 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 
-use super::granting::Grant;
+use super::granting::{Grant, Ground, Stage};
 use super::{Allowance, AllowanceId, OrderName};
 use crate::purses::amending::Amendment;
 use crate::purses::pace::Progress;
-use crate::purses::pages::Listing;
-use crate::purses::payouts::Reference;
+use crate::purses::pages::{Listing, Reference};
 use crate::purses::{Note, Purses, Tick};
 use crate::{Millis, after};
 
@@ -133,13 +132,12 @@ impl Purses {
 
     /// An equal grant that the owner has not been told of, with its allowance.
     pub(super) fn untold_like(&self, grant: &Grant) -> Option<(AllowanceId, TicketId)> {
-        grant.order.filter(|_| grant.name.is_none())?;
+        let Ground::Ordered { to: wanted, name: None, .. } = grant.ground else { return None };
         self.book().open.iter().find_map(|(&number, allowance)| {
             let &Reference { payout: ticket, amount, .. } = self.reference_of(allowance)?;
             let to = (allowance.allowed > amount.nanos()).then_some(number);
             let is_told = self.allowances.repeats.told.contains(&ticket);
-            ((to, amount.nanos()) == (grant.to, grant.amount) && !is_told)
-                .then_some((number, ticket))
+            ((to, amount.nanos()) == (wanted, grant.amount) && !is_told).then_some((number, ticket))
         })
     }
 
@@ -165,8 +163,8 @@ impl Purses {
         let book = self.book();
         // Its page may still be on its way. This run's has the same number, so only one of them is filed.
         if book.set_aside.iter().any(|it| it.ticket == ticket) {
-            let mut grant = Grant::new(Some(since), to, amount.nanos());
-            (grant.ticket, grant.granted) = (Some(ticket), book.granted);
+            let mut grant = Grant::new(Ground::Ordered { since, to, name: None }, amount.nanos());
+            (grant.stage, grant.granted) = (Stage::SetAside(ticket), book.granted);
             self.allowances.grant = Some(grant);
         } else if let Some((&number, it)) = book.open.iter().find(|it| it.1.key == key) {
             let is_untold = self.reference_of(it).is_some_and(|it| it.payout == ticket);

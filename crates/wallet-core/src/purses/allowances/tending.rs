@@ -111,8 +111,8 @@ impl Purses {
         if turning == Progress::Working || !self.allowances.run.seen.is_empty() {
             return turning;
         }
-        let lanes = self.lanes.at(Place::Common).filter(|it| it.1.is_movable(&self.scene));
-        match lanes.map(|(key, lane)| (lane.value(), key)).filter(|it| it.0 >= amount / 2).min() {
+        let lanes = self.lanes.at(Place::Common).filter(|it| it.is_movable(&self.scene));
+        match lanes.map(|lane| (lane.value(), lane.key)).filter(|it| it.0 >= amount / 2).min() {
             Some((value, key)) if value <= 2 * amount => self.take_lane(key),
             Some((_, key)) => _ = self.split(key, Purpose::Return, (1, amount), Mark::SamePurse),
             None => return self.close_for(2 * amount),

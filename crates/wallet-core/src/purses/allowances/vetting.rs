@@ -3,9 +3,9 @@
 use quietmeter_protocol::Epoch;
 
 use super::errands::TAKEN;
+use crate::purses::encoding::decode;
 use crate::purses::note::{MOST, Tip};
 use crate::purses::pages::{Listed, Sheet, Start, Text};
-use crate::purses::stored::decode;
 use crate::purses::{Lead, Mark, Notes, Purses, limits};
 
 /// Whether an honest holder could have filed this page in `epoch`.
@@ -57,9 +57,9 @@ pub(super) fn are_fit_notes(notes: &Notes) -> bool {
 /// Whether no lane is too large, and no merges wait for each other in a ring.
 pub(super) fn are_fit_lanes(purses: &Purses) -> bool {
     let lanes = &purses.lanes;
-    lanes.iter().all(|(key, lane)| {
+    lanes.iter().all(|lane| {
         let sources =
-            std::iter::successors(Some(key), |key| lanes.find(lanes[*key].tip.hold?.ticket));
+            std::iter::successors(Some(lane.key), |key| lanes.find(lanes[*key].tip.hold?.ticket));
         lane.value() <= MOST && sources.take(limits::PURSE_LANES).count() < limits::PURSE_LANES
     })
 }

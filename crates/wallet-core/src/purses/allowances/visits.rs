@@ -15,6 +15,7 @@ use super::{
 };
 use crate::purses::jobs::Cause;
 use crate::purses::pace::{Backoff, Progress};
+use crate::purses::repair::Sign;
 use crate::purses::{Effect, Ending, Goal, JobId, Note, Notes, Purses, Setup, Tick};
 
 /// Visitors number their jobs from here on, each in a range of its own.
@@ -22,8 +23,6 @@ const FIRST_JOB: JobId = 1 << 63;
 const JOB_BITS: u32 = 32;
 /// How many visitors in a row must find an allowance altered. One could have met a faulty gateway.
 const STRIKES: u8 = 3;
-/// The delivered grants that a device keeps. A store forgets only its last moments.
-const DELIVERED: usize = 32;
 /// The answers that one visitor takes in. An honest fleet's purses need far fewer.
 const ANSWERS: u32 = if cfg!(test) { 2_000 } else { 200_000 };
 
@@ -166,12 +165,8 @@ impl Purses {
         else {
             return;
         };
-        let setup = Setup {
-            created: None,
-            stays: false,
-            patience: self.patience,
-            seed: self.random.random(),
-        };
+        let (patience, seed) = (self.patience, self.random.random());
+        let setup = Setup { created: None, stays: false, patience, seed };
         let (mut visitor, began) = (Self::new(setup, self.scene.clone(), self.now), self.tick());
         self.allowances.visits.begun += 1;
         visitor.ticks = FIRST_JOB + (self.allowances.visits.begun << JOB_BITS);
@@ -197,21 +192,11 @@ impl Purses {
         self.allowances.visits.under_way.insert(number, visit);
     }
 
-    /// The store may forget the page that lists a grant, which would then have been its only copy (L3).
-    pub(in crate::purses) fn keep_delivered(&mut self, key: u64, note: &Note) {
-        let scene = self.scene.clone();
-        let kept = &mut self.edit_common().annex.delivered;
-        kept.retain(|it| scene.is_alive(it.1.born) && it.1 != *note);
-        kept.push((key, note.clone()));
-        kept.sort_by_key(|it| it.1.born);
-        kept.drain(..kept.len().saturating_sub(DELIVERED));
-    }
-
     /// Those of an allowance that no recall has taken back.
     pub(super) fn delivered_to(&self, number: AllowanceId) -> Vec<Note> {
         let (scene, open) = (&self.scene, self.book().open.get(&number));
         let Some(&Allowance { key, born: Some(born), .. }) = open else { return Vec::new() };
-        let own = self.common.annex.delivered.iter().filter(|it| it.0 == key).map(|it| &it.1);
+        let own = self.common.repair.delivered_to(key);
         let is_in_it = |it: &&Note| {
             scene.is_alive(it.born) && scene.schedule.of(it.born) == scene.schedule.of(born)
         };
@@ -295,18 +280,8 @@ impl Purses {
     }
 
     fn end_visit(&mut self, number: AllowanceId, visit: Visit, is_whole: bool) {
-        let Visit {
-            epoch: then,
-            errand,
-            began,
-            last,
-            visitor,
-            taken,
-            is_altered,
-            failure,
-            strikes,
-            ..
-        } = visit;
+        let Visit { epoch: then, errand, began, last, failure, strikes, .. } = visit;
+        let Visit { visitor, taken, is_altered, .. } = visit;
         let (now, epoch) = (self.now, self.scene.epoch);
         // A visit that fails with no job failing has been led in circles, unless its head was old.
         let failure = failure.or((then != epoch).then_some(Cause::Passing));
@@ -331,10 +306,10 @@ impl Purses {
         }
         // A store forgets only its last moments.
         let is_safe = |note: &Note| note.born + 1 < then && visitor.lists(receipt_of(note));
-        self.edit_common().annex.delivered.retain(|it| !is_safe(&it.1));
+        self.mind(Sign::Safe(&is_safe));
         if let Some(Allowance { key, undelivered, .. }) = self.book().open.get(&number).cloned() {
             let delivered = undelivered.iter().filter(|it| visitor.lists(receipt_of(it)));
-            delivered.for_each(|note| self.keep_delivered(key, note));
+            delivered.for_each(|note| self.mind(Sign::Delivered(key, note)));
         }
         let delivered = if is_whole { self.delivered_to(number) } else { Vec::new() };
         let is_current = self.common.live.caught_up > 0 && !self.common.is_behind;

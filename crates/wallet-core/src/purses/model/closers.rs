@@ -91,7 +91,7 @@ fn what_a_copy_makes_up_from_a_listed_lane_is_found_without_its_page() {
     assert!(world.reach(0, Goal::Upkeep));
     let purses = &mut world.devices[0].purses;
     let lane = purses.lanes.keys_at(Place::Common)[0];
-    purses.lanes.edit(lane, |lane| lane.place = Place::Stray);
+    purses.lanes.meet_again(lane, Place::Stray, purses.lanes[lane].tip.clone());
     purses.split(lane, Purpose::Return, (1, DOLLAR / 2), Mark::Common);
     world.poll(0);
     world.finish();
@@ -108,7 +108,7 @@ fn a_closing_follows_what_another_has_paid_from_its_returned_lane() {
     world.store.refuses_pages = false;
     let purses = &mut world.devices[0].purses;
     let is_returning = |place| matches!(place, Place::Returning(_));
-    let lane = purses.lanes.iter().find(|it| is_returning(it.1.place)).unwrap().0;
+    let lane = purses.lanes.iter().find(|it| is_returning(it.place)).unwrap().key;
     let paper = Paper { id: PageId::Signpost { period: 99 }, floor: 0, text: vec![0] };
     purses.file(lane, paper, 0, Default::default());
     world.poll(0);

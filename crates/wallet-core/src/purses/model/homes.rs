@@ -102,7 +102,7 @@ impl World {
     }
 
     fn lanes_at(&self, home: u64) -> usize {
-        self.devices[0].purses.lanes.iter().filter(|it| it.1.home() == home).count()
+        self.devices[0].purses.lanes.iter().filter(|it| it.home() == home).count()
     }
 }
 

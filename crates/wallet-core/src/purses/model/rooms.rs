@@ -6,8 +6,8 @@ use super::scenarios::{CENT, DOLLAR, FEE};
 use super::storm::{demand, run_beside_calls};
 use super::world::World;
 use super::{Mistake, number, weather};
+use crate::purses::encoding::decode;
 use crate::purses::pages::Text;
-use crate::purses::stored::decode;
 use crate::purses::*;
 
 /// A proxy with these deposits, whose calls of these tiers have been running since before a switch.

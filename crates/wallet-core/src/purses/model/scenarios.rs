@@ -690,7 +690,7 @@ fn records_and_pages_that_were_once_written_open_whole() {
         for (id, name, page) in pages {
             let text = keys.open(&id, &quietmeter_protocol::Page::new(page).unwrap()).unwrap();
             let (pages::Text::Purse(tips) | pages::Text::Common(pages::Sheet { tips, .. })) =
-                stored::decode(&text).unwrap();
+                encoding::decode(&text).unwrap();
             assert!(
                 keys.name(&id).0 == name
                     && tips.iter().all(|it| it.value() > CENT)
@@ -709,7 +709,7 @@ fn a_device_whose_head_is_an_epoch_old_loses_no_transfer() {
         let copy = world.snapshot(0);
         world.start(1, copy, None, (false, false));
         let mut lanes =
-            Vec::from_iter(world.devices[0].purses.lanes.iter().map(|it| (it.1.value(), it.0)));
+            Vec::from_iter(world.devices[0].purses.lanes.iter().map(|it| (it.value(), it.key)));
         lanes.sort();
         let (source, target) = (lanes[0].1, lanes[1].1);
 

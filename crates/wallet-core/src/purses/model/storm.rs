@@ -354,11 +354,7 @@ impl Storm {
                 let is_own = |it: &Lane| {
                     matches!(it.place, Place::Common | Place::Held(_)) && purses.can_turn(it)
                 };
-                if purses
-                    .lanes
-                    .iter()
-                    .any(|it| is_own(it.1) && it.1.open_attempts().next().is_some())
-                {
+                if purses.lanes.iter().any(|it| is_own(it) && it.open_attempts().next().is_some()) {
                     world.store.blame("a cancel left a spend pending");
                 }
             }

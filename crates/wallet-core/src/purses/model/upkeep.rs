@@ -245,7 +245,7 @@ fn a_short_outage_puts_no_renewal_off_for_longer_than_an_epoch() {
     world.pay(0, CENT);
     // Waiting calls try twice a second, so a few seconds bring every pause to its longest.
     let (now, purses) = (world.now, &mut world.devices[0].purses);
-    for key in Vec::from_iter(purses.lanes.iter().map(|it| it.0)) {
+    for key in lanes::keys(purses.lanes.iter()) {
         (0..16).for_each(|_| purses.lanes.touch(key, |live| live.pause.fail(now)));
     }
     (0..16).for_each(|_| purses.common.live.pause.fail(now));

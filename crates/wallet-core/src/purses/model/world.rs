@@ -653,8 +653,7 @@ impl World {
                 device.in_doubt.insert(
                     ticket,
                     device.purses.scene.epoch.min(
-                        device.purses.lanes[device.purses.lanes.find(ticket).unwrap()].tip.born()
-                            + 1,
+                        device.purses.lanes[device.purses.lanes.find(ticket).unwrap()].born() + 1,
                     ),
                 );
             }

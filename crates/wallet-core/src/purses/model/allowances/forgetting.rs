@@ -81,7 +81,7 @@ fn nor_if_another_device_takes_the_allowance_back() {
     let (mut world, key) = allowed(DOLLAR, 0, None);
     world.allow(15 * DOLLAR, Some(1)).unwrap();
     let first = &world.store.pages[&super::name_of(PageId::FIRST, Some(key))].1;
-    let Ok(pages::Text::Common(sheet)) = stored::decode(first) else { unreachable!() };
+    let Ok(pages::Text::Common(sheet)) = encoding::decode(first) else { unreachable!() };
     let second = PageId::Common { lineage: sheet.lineage, number: 1 };
     world.store.pages.remove(&super::name_of(second, Some(key))).unwrap();
     world.start(1, Records::new(), None, (true, false));

@@ -30,7 +30,7 @@ impl World {
     /// Files a false page after the allowance's newest.
     pub(super) fn forge_a_page(&mut self, key: u64, trick: u32) {
         let read = |id| {
-            self.store.pages.get(&name_of(id, Some(key))).map(|it| stored::decode::<Text>(&it.1))
+            self.store.pages.get(&name_of(id, Some(key))).map(|it| encoding::decode::<Text>(&it.1))
         };
         let Some(Ok(Text::Common(mut sheet))) = read(PageId::FIRST) else { return };
         let mut id = PageId::Common { lineage: sheet.lineage, number: 1 };
@@ -72,7 +72,7 @@ impl World {
             }
             _ => {}
         }
-        let mut text = stored::encode(&Text::Common(sheet));
+        let mut text = encoding::encode(&Text::Common(sheet));
         text.truncate(if trick > 15 { self.random.random_range(0..9) } else { usize::MAX });
         self.store.pages.insert(name_of(id, Some(key)), (epoch, text));
         self.note(&format!("forged pages {trick}"));

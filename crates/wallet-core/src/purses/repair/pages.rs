@@ -1,9 +1,9 @@
 //! Getting over pages that a reopened store has forgotten (F22).
 
-use super::lanes::Place;
-use super::pace::Progress;
-use super::search::{Found, Subject};
-use super::{Key, PageId, Purses, Tick};
+use crate::purses::lanes::Place;
+use crate::purses::pace::Progress;
+use crate::purses::search::{Found, Subject};
+use crate::purses::{Key, PageId, Purses, Tick};
 
 /// The pages that one renewal files again. A provider could deny any number, for their fees.
 const MOST_REFILED: u8 = 8;
@@ -31,27 +31,22 @@ enum Stage {
 impl Purses {
     /// For a spend that nobody else could get past if the store forgot it, or one before it.
     pub(super) fn mark_fragile(&mut self, place: Place) {
-        if matches!(place, Place::Common | Place::Held(_)) && !self.common.fragile.contains(&place)
+        if matches!(place, Place::Common | Place::Held(_))
+            && !self.common.repair.fragile.contains(&place)
         {
-            self.edit_common().fragile.insert(place);
+            self.edit_repair().fragile.insert(place);
         }
     }
 
     /// Whether a renewal is under way that has yet to put such spends behind a page.
-    pub(super) fn needs_a_page(&self, place: Place) -> bool {
-        self.common.fragile.contains(&place) && self.renewing_since().is_some()
-    }
-
-    pub(super) fn was_paged(&mut self, place: Place) {
-        if self.needs_a_page(place) {
-            self.edit_common().fragile.remove(&place);
-        }
+    pub(in crate::purses) fn needs_a_page(&self, place: Place) -> bool {
+        self.common.repair.fragile.contains(&place) && self.renewing_since().is_some()
     }
 
     /// Sees to it that the secret alone finds the newest page that this device knows.
-    pub(super) fn audit_pages(&mut self, since: Tick) -> Progress {
+    pub(in crate::purses) fn audit_pages(&mut self, since: Tick) -> Progress {
         let is_busy = self.is_filing_common() || self.searches.contains_key(&Subject::Common);
-        let audit = &mut self.common.live.audit;
+        let audit = &mut self.common.repair.audit;
         if audit.since < since {
             *audit = Audit { since, refiled: 0, stage: Stage::Due };
         }
@@ -68,7 +63,7 @@ impl Purses {
                     return Progress::Done;
                 };
                 if self.is_filing_common() {
-                    let audit = &mut self.common.live.audit;
+                    let audit = &mut self.common.repair.audit;
                     (audit.stage, audit.refiled) = (Stage::Due, audit.refiled + 1);
                 }
                 return filing;
@@ -77,13 +72,13 @@ impl Purses {
         Progress::Working
     }
 
-    pub(super) fn is_auditing(&self) -> bool {
-        matches!(self.common.live.audit.stage, Stage::Searching(..))
+    pub(in crate::purses) fn is_auditing(&self) -> bool {
+        matches!(self.common.repair.audit.stage, Stage::Searching(..))
     }
 
     /// Takes in the end of a search that began at the signposts.
     pub(super) fn audited(&mut self, found: Option<&Found>) {
-        let audit = &mut self.common.live.audit;
+        let audit = &mut self.common.repair.audit;
         let Stage::Searching(own, last) = audit.stage else { return };
         audit.stage = Stage::Over;
         match found.map(|it| it.id) {
@@ -99,7 +94,7 @@ impl Purses {
 
     /// For an arriving or returning lane that has made a spend which only a listed one makes. If the newest page has been read
     /// since that was first seen, the page that listed it is forgotten. Whether it now counts as listed.
-    pub(super) fn list_if_forgotten(&mut self, key: Key) -> bool {
+    pub(in crate::purses) fn list_if_forgotten(&mut self, key: Key) -> bool {
         let place = self.lanes[key].place;
         let was_seen =
             self.lanes.touch(key, |live| std::mem::replace(&mut live.seems_listed, true));
@@ -111,7 +106,7 @@ impl Purses {
             self.edit_common().listing.leaves.insert(deposit, leaf);
         }
         for key in self.lanes.keys_at(place) {
-            self.lanes.edit(key, |lane| lane.place = Place::Common);
+            self.lanes.move_to(key, Place::Common);
             self.doubt(key);
         }
         true
