@@ -141,7 +141,7 @@ mod tests {
     #[test]
     fn a_folder_of_version_1_opens_whole() -> Result<()> {
         let folder = Folder::open("tests/fixtures/version-1".as_ref())?;
-        assert_eq!((folder.ids()?.len(), folder.debts()?.len()), (6, 1));
+        assert_eq!((folder.ids()?.len(), folder.debts()?.len()), (5, 1));
         assert_eq!(Book::open(folder.clone())?.live().len(), 3);
         assert!(matches!(folder.get(Id::of_gift(&Gift([1; 16])))?, Some(Record::Gift { .. })));
         for id in folder.ids()? {
@@ -149,7 +149,9 @@ mod tests {
                 assert_eq!(Id::of_order(&order.signed.authorization), id);
             }
         }
-        assert!(Record::from_bytes(br#"{"state":"closed","until":1,"version":2}"#).is_err());
+        assert!(
+            Record::from_bytes(br#"{"state":"gift","amount":1,"until":1,"version":2}"#).is_err()
+        );
         Ok(())
     }
 

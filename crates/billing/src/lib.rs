@@ -138,7 +138,10 @@ impl Node {
             let mut debts = 0;
             for id in folder.ids()? {
                 match folder.get(id)? {
-                    Some(Record::Owed(_)) => debts += 1,
+                    // While the ledger is away, it stands.
+                    Some(Record::Owed(debt)) => {
+                        debts += u32::from(self.till.review(id, &debt).await.unwrap_or(true));
+                    }
                     Some(old) if old.is_forgettable(self.till.world.now()) => {
                         self.till.book.lock().replace(id, Some(&old), None)?;
                     }

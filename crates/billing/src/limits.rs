@@ -8,8 +8,6 @@ pub const LIVE: usize = 4096;
 pub const LIVE_OF_A_PAYER: usize = 16;
 /// An authorization that is valid for longer is refused. It would hold its code for as long.
 pub const LONGEST_VALIDITY: Duration = Duration::from_hours(1);
-/// How long a funded order's id is refused. By then every node of the chain has long seen its nonce used.
-pub const REMEMBERED: Duration = Duration::from_hours(7 * 24);
 /// Made by one command, since each is a synced file.
 pub const GIFTS_AT_ONCE: u32 = 10_000;
 

@@ -1,9 +1,11 @@
 //! What is stored of an order or a gift, from its beginning to its end.
 //!
 //! ```text
-//! an order: Open -> Paid -> Closed     it is deleted if it lapses unpaid, and Owed if the ledger refuses it
-//! a gift:   Gift -> Paid -> Closed     it is a Gift again if the ledger refuses it
+//! an order: Open -> Paid     it is deleted if it lapses unpaid, and Owed if the ledger refuses it
+//! a gift:   Gift -> Paid     it is a Gift again if the ledger refuses it
 //! ```
+//!
+//! Once it has funded a code it is deleted (promise 5). Only the ledger remembers that, so no copy of a record can fund another.
 
 use std::fmt;
 use std::str::FromStr;
@@ -12,13 +14,11 @@ use quietmeter_protocol::{DepositCode, Money, is_blank};
 use quietmeter_x402::{Account, Authorization, Signed, Terms, Word};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::limits;
-
 const VERSION: u64 = 1;
 const GIFT_PREFIX: &str = "gift-";
 const DAY: u64 = 86_400;
 
-/// The hash under which a record is kept. It gives neither a gift nor a payer away.
+/// The hash under which a record is kept, and by which the ledger knows its payment. It gives neither a gift nor a payer away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Id([u8; 32]);
 
@@ -38,10 +38,6 @@ pub enum Record {
     Open(Box<Order>),
     /// The ledger may have been told to deposit it.
     Paid(Due),
-    /// Its code is funded, and forgotten (promise 5).
-    Closed {
-        until: u64,
-    },
     Owed(Debt),
 }
 
@@ -62,8 +58,6 @@ pub struct Due {
     #[serde(with = "as_text")]
     pub code: DepositCode,
     pub amount: Money,
-    /// Tells the ledger a repeat from a second payment. It is random, or the ledger's disk would tie a leaf to the chain.
-    pub payment: Word,
     pub source: Source,
 }
 
@@ -77,6 +71,9 @@ pub enum Source {
 /// Money that was taken, and bought nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Debt {
+    /// For asking the ledger whether another copy of the node has funded a code with it since.
+    #[serde(with = "as_text")]
+    pub code: DepositCode,
     pub amount: Money,
     pub payer: Account,
     pub transaction: Word,
@@ -90,18 +87,12 @@ impl Record {
         match self {
             Self::Open(order) => Some(order.code),
             Self::Paid(due) => Some(due.code),
-            Self::Gift { .. } | Self::Closed { .. } | Self::Owed(_) => None,
+            Self::Gift { .. } | Self::Owed(_) => None,
         }
     }
 
     pub fn is_forgettable(&self, now: u64) -> bool {
-        matches!(*self, Self::Gift { until, .. } | Self::Closed { until } if now >= until + DAY)
-    }
-
-    /// Whole days, so that it does not date a deposit.
-    pub(crate) fn closed(now: u64, at_least: u64) -> Self {
-        let until = at_least.max(now + limits::REMEMBERED.as_secs());
-        Self::Closed { until: until.next_multiple_of(DAY) }
+        matches!(*self, Self::Gift { until, .. } if now >= until + DAY)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -118,15 +109,13 @@ impl Record {
 }
 
 impl Due {
-    /// What follows the ledger's answer.
-    pub fn after(&self, answer: Result<(), String>, now: u64) -> Record {
-        let amount = self.amount;
-        match (answer, &self.source) {
-            (Ok(()), &Source::Gift { until }) => Record::closed(now, until),
-            (Ok(()), Source::Chain { .. }) => Record::closed(now, 0),
-            (Err(_), &Source::Gift { until }) => Record::Gift { amount, until },
-            (Err(cause), &Source::Chain { payer, transaction }) => {
-                Record::Owed(Debt { amount, payer, transaction, cause })
+    /// What is left of it once the ledger has refused it.
+    pub fn refused(&self, cause: String) -> Record {
+        let Self { code, amount, .. } = *self;
+        match self.source {
+            Source::Gift { until } => Record::Gift { amount, until },
+            Source::Chain { payer, transaction } => {
+                Record::Owed(Debt { code, amount, payer, transaction, cause })
             }
         }
     }

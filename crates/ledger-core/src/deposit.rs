@@ -1,7 +1,7 @@
 //! Deposits, what becomes of them (C10), and the payment ids that tell a repeat from a second payment.
 
 use quietmeter_credit::tree::Leaf;
-use quietmeter_protocol::{Commitment, DepositCode, Epoch, Money};
+use quietmeter_protocol::{Commitment, DepositCode, Epoch, HeadKey, Money};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +44,8 @@ pub enum DepositRefusal {
         "{amount} is more than the largest deposit, {max}: check the amount's unit, or raise `deposits.max`"
     )]
     TooLarge { amount: Money, max: Money },
+    #[error("this payment has already funded another code")]
+    PaymentUsed,
 }
 
 /// Everything ever deposited, including what waits for its root.
@@ -93,18 +95,10 @@ pub struct Deposits {
 pub struct Item {
     pub code: String,
     /// Named for its unit: an amount meant as dollars would otherwise use up the code for nothing.
-    nano_dollars: Money,
-    payment: Option<String>,
-}
-
-impl Item {
-    /// `code` is its own, parsed.
-    pub fn order(&self, code: DepositCode) -> Order {
-        // Go and protobuf send an empty string for one that is not set.
-        let id = self.payment.as_ref().filter(|id| !id.trim().is_empty());
-        let payment = id.map(|id| Payment::new(&code.commitment, id));
-        Order { deposit: Deposit { code, amount: self.nano_dollars }, payment }
-    }
+    pub nano_dollars: Money,
+    pub payment: Option<String>,
+    #[serde(default)]
+    pub once: bool,
 }
 
 /// What billing asks for: a deposit, and the payment that bought it if billing names one.
@@ -142,8 +136,22 @@ impl Payment {
     /// The code goes into the hash, so one payment for two codes leaves no link between them.
     pub fn new(code: &Commitment, id: &str) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("quietmeter ledger payment 1");
-        let hash = hasher.update(code.0.as_bytes()).update(id.as_bytes()).finalize();
-        Self(std::array::from_fn(|at| hash.as_bytes()[at]))
+        Self::of(hasher.update(code.0.as_bytes()).update(id.as_bytes()).finalize())
+    }
+
+    /// One that funds a single code. Billing cannot draw such an id at random, since each copy of it must come to
+    /// the same. So the hash has a key, or the ledger's disk would be enough to test a guess.
+    pub fn once(head_key: &HeadKey, id: &str) -> Self {
+        Self::of(blake3::keyed_hash(&head_key.derive("quietmeter ledger payment 2"), id.as_bytes()))
+    }
+
+    fn of(hash: blake3::Hash) -> Self {
+        Self(*hash.as_bytes().first_chunk().expect("it is longer"))
+    }
+
+    /// For an index that has commitments too. None of them is so large a number.
+    pub fn key(&self) -> [u8; 32] {
+        std::array::from_fn(|at| self.0.get(at).copied().unwrap_or(u8::MAX))
     }
 }
 

@@ -35,3 +35,5 @@ pub const FORMAT: Format = 6;
 pub const NOTES_SINCE: Format = 4;
 /// The first that bounds what lost lists put in doubt, and holds doubtful replays (W7, W12).
 pub const GAPS_SINCE: Format = 5;
+/// The first in which every member refuses a payment that has funded another code.
+pub const ONCE_SINCE: Format = 6;

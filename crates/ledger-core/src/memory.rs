@@ -57,6 +57,10 @@ impl Leaves for Vec<(Leaf, Option<Payment>)> {
     fn payment(&self, index: u64) -> io::Result<Option<Payment>> {
         Ok(self[index as usize].1)
     }
+
+    fn funded_by(&self, payment: &Payment, size: u64) -> io::Result<Option<u64>> {
+        Ok((0..size).zip(self).find(|(_, it)| it.1 == Some(*payment)).map(|it| it.0))
+    }
 }
 
 impl AppendLeaves for Vec<(Leaf, Option<Payment>)> {

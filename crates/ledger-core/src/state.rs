@@ -32,6 +32,10 @@ pub trait Leaves {
 
     /// The payment that the deposit at `index` named.
     fn payment(&self, index: u64) -> io::Result<Option<Payment>>;
+
+    /// The position of the deposit that named `payment`, if it is among the first `size`. One that an earlier
+    /// release stored may be missed.
+    fn funded_by(&self, payment: &Payment, size: u64) -> io::Result<Option<u64>>;
 }
 
 pub trait AppendLeaves: Leaves {
@@ -461,15 +465,26 @@ impl State {
         u64::from(self.head().epoch) * self.epoch_ms
     }
 
+    /// How a code stands, for whoever would fund it with `payment`.
     pub fn code_state(
         &self,
         commitment: &Commitment,
         opened: Epoch,
+        payment: Option<Payment>,
         leaves: &impl Leaves,
     ) -> io::Result<CodeState> {
         let (epoch, last_epoch) = (self.head().epoch, opened.saturating_add(self.code_lifetime));
-        // Funded comes first: a repeat must get the same answer however late it is.
-        Ok(match leaves.find(commitment, self.frontier.size())? {
+        let found = leaves.find(commitment, self.frontier.size())?;
+        // Only a `Payment::once` can meet this, so older entries come to what they always did. It goes before any other
+        // refusal, after which billing would send the money back.
+        if let Some(payment) = payment
+            && let Some(index) = leaves.funded_by(&payment, self.frontier.size())?
+            && found.is_none_or(|(own, _)| own != index)
+        {
+            return Ok(CodeState::Unusable(DepositRefusal::PaymentUsed));
+        }
+        // Funded comes next: a repeat must get the same answer however late it is.
+        Ok(match found {
             Some((index, amount)) => CodeState::Funded { index, amount },
             None if opened > epoch => CodeState::Unusable(DepositRefusal::FromTheFuture { opened }),
             None if epoch > last_epoch => CodeState::Unusable(DepositRefusal::Expired { opened }),
@@ -591,7 +606,7 @@ impl State {
         payment: Option<Payment>,
         leaves: &mut impl AppendLeaves,
     ) -> io::Result<Result<Receipt, DepositRefusal>> {
-        Ok(match self.code_state(&leaf.commitment, *opened, leaves)? {
+        Ok(match self.code_state(&leaf.commitment, *opened, payment, leaves)? {
             CodeState::Funded { index, .. }
                 if payment.zip(leaves.payment(index)?).is_some_and(|(new, old)| new != old) =>
             {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, readdirSync, renameSync, writeFileSync } from "node:fs";
+import { cpSync, readFileSync, readdirSync, renameSync, writeFileSync } from "node:fs";
 import { dirname } from "node:path";
 import { env, kill } from "node:process";
 import { after, afterEach, test } from "node:test";
@@ -68,12 +68,13 @@ const isUnderWay = (record) => ["open", "paid"].includes(record.state);
 
 let own;
 after(() => own?.kill());
-async function crash() {
+async function crash(meanwhile) {
   kill(billing.pid, "SIGKILL");
   // The new process stops at once if the old one still holds its locks.
   const isUp = () => fetch(`${billing.admin_url}/readyz`).then((reply) => reply.ok, () => false);
   await until(async () => !(await isUp()));
   own = undefined;
+  meanwhile?.();
   await until(async () => {
     if (own?.exitCode !== null) own = spawn(billing.argv[0], billing.argv.slice(1), { stdio: "ignore" });
     return isUp();
@@ -251,6 +252,21 @@ test("a gift is claimed once", patience, async () => {
   const raced = await Promise.all([0, 1, 2, 3].map(() => final(fetch, "/claim", { code: newCode(), gift: second })));
   assert.deepEqual(raced.map(([status]) => status).sort(), [200, 409, 409, 409]);
   await books(0, 1);
+});
+
+test("a disk that is put back funds no second code", patience, async () => {
+  const [folder, backup] = [`${billing.data_dir}/records`, `${home}/backup`];
+  const [gift, code] = [run("gift", "0.5", ...cluster), newCode()];
+  const [header] = await authorization(code, 3);
+  await Promise.all([at("settle", () => crash(() => cpSync(folder, backup, { recursive: true }))), final(fetch, "/topup", { code, dollars: 3 }, header)]);
+  assert.equal((await final(fetch, "/claim", { code: newCode(), gift }))[1].status, "funded");
+  await books(3, 3.5);
+  // The order is changed as if this copy had taken the same authorization for another code.
+  for (const name of readdirSync(backup)) writeFileSync(`${backup}/${name}`, readFileSync(`${backup}/${name}`, "utf8").replace(code, newCode()));
+  await crash(() => cpSync(backup, folder, { recursive: true }));
+  assert.equal((await final(fetch, "/claim", { code: newCode(), gift }))[1].error?.code, "used");
+  await books(0);
+  assert.ok(records().every((record) => record.state === "gift"));
 });
 
 test("by card, it prints the link and waits", patience, async () => {

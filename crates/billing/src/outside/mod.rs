@@ -11,15 +11,17 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quietmeter_protocol::DepositCode;
 use quietmeter_transport::Credentials;
-use quietmeter_x402::{Terms, Word};
+use quietmeter_x402::Terms;
 use rustls::ClientConfig;
 use serde_json::{Value, json};
 use tokio::sync::{OnceCell, watch};
 
 use self::http::post;
-use crate::record::{Due, Order};
+use crate::record::{Due, Id, Order};
 use crate::till::{Block, CodeState, Use, World};
 use crate::{Config, Stablecoin};
+
+const USED: &str = "payment_used";
 
 pub struct Outside {
     credentials: Credentials,
@@ -80,28 +82,30 @@ impl World for Outside {
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
     }
 
-    fn random(&self) -> Word {
-        Word(rand::random())
-    }
-
-    async fn check(&self, code: DepositCode) -> Result<CodeState> {
-        let answer = self.ask_ledger("/v1/codes/check", json!({"code": code.to_string()})).await?;
+    async fn check(&self, code: DepositCode, id: Option<Id>) -> Result<CodeState> {
+        let (code, id) = (code.to_string(), id.map(|it| it.to_string()));
+        let question = json!({"code": code, "payment": id, "once": id.is_some()});
+        let answer = self.ask_ledger("/v1/codes/check", question).await?;
         Ok(match answer["status"].as_str() {
             Some("usable") => CodeState::Usable,
-            Some("already_funded") => {
-                CodeState::Funded(serde_json::from_value(answer["nano_dollars"].clone())?)
-            }
+            Some("already_funded") => CodeState::Funded {
+                amount: serde_json::from_value(answer["nano_dollars"].clone())?,
+                by_this_id: answer["same_payment"] == true,
+            },
+            Some("refused") if answer["reason"] == USED => CodeState::IdIsUsed,
             Some("refused") => CodeState::Unusable(text(&answer["message"])),
             _ => bail!("the ledger's answer has no known status"),
         })
     }
 
-    async fn deposit(&self, Due { code, amount, payment, .. }: &Due) -> Result<Result<(), String>> {
-        let deposit = json!({"code": code.to_string(), "nano_dollars": amount, "payment": payment});
+    async fn deposit(&self, id: Id, Due { code, amount, .. }: &Due) -> Result<Result<(), String>> {
+        let (code, id) = (code.to_string(), id.to_string());
+        let deposit = json!({"code": code, "nano_dollars": amount, "payment": id, "once": true});
         let answer = self.ask_ledger("/v1/deposits", json!({"deposits": [deposit]})).await?;
         let result = &answer["results"][0];
         Ok(match result["status"].as_str() {
             Some("funded" | "already_funded") => Ok(()),
+            Some("refused") if result["reason"] == USED => Ok(()),
             // That deposit names no payment, and all of ours do.
             Some("in_doubt") => Err("this code was funded in another way meanwhile".into()),
             Some("refused") => Err(text(&result["message"])),

@@ -1,8 +1,8 @@
-//! The rule that a payment or a gift funds one code, once, through any crash.
+//! The rule that a payment or a gift funds one code, once, through any crash and in any number of copies of the node.
 //!
 //! Each step is saved before the act that depends on it, and each act can be repeated: the token takes a nonce
-//! once, and the ledger funds a code once. Nothing here has a clock, a socket or a disk, so `model.rs` runs this
-//! very code, and drops it at any `await`.
+//! once, and the ledger takes a code once and an [`Id`] once. Nothing here has a clock, a socket or a disk, so
+//! `model.rs` runs this very code, and drops it at any `await`.
 
 #[cfg(test)]
 mod model;
@@ -23,11 +23,10 @@ use crate::record::{Debt, Due, Gift, Id, Order, Record, Source};
 pub trait World {
     /// In seconds of Unix time.
     fn now(&self) -> u64;
-    fn random(&self) -> Word;
 
-    async fn check(&self, code: DepositCode) -> Result<CodeState>;
-    /// The inner error is the ledger's refusal, which is final.
-    async fn deposit(&self, due: &Due) -> Result<Result<(), String>>;
+    async fn check(&self, code: DepositCode, id: Option<Id>) -> Result<CodeState>;
+    /// Succeeds if `id` has funded a code by now, be it another. The inner error is the ledger's refusal, which is final.
+    async fn deposit(&self, id: Id, due: &Due) -> Result<Result<(), String>>;
 
     /// The inner error is why the facilitator would not settle it.
     async fn verify(&self, order: &Order) -> Result<Result<(), String>>;
@@ -44,7 +43,12 @@ pub trait World {
 
 pub enum CodeState {
     Usable,
-    Funded(Money),
+    Funded {
+        amount: Money,
+        by_this_id: bool,
+    },
+    /// The id has funded another code.
+    IdIsUsed,
     Unusable(String),
 }
 
@@ -150,13 +154,14 @@ impl<W: World, S: Shelf> Till<W, S> {
             Reservation(&self.reserved, code.commitment)
         };
         let known = offer.id().map(|id| self.book.lock().get(id)).transpose()?.flatten();
-        if let Some(Record::Owed(debt)) = known {
-            return Ok(Answer::Refused(Refusal::Owed(debt)));
-        }
-        let next = match (self.world.check(code).await?, offer, &known) {
-            (CodeState::Funded(amount), ..) => {
-                let by_this_offer = matches!(known, Some(Record::Closed { .. }));
-                return Ok(Answer::Funded { amount, by_this_offer });
+        let next = match (self.world.check(code, offer.id()).await?, offer, &known) {
+            (CodeState::IdIsUsed, ..) => Err(Refusal::Used),
+            (CodeState::Funded { amount, by_this_id: true }, ..) => {
+                return Ok(Answer::Funded { amount, by_this_offer: true });
+            }
+            (_, _, Some(Record::Owed(debt))) => Err(Refusal::Owed(debt.clone())),
+            (CodeState::Funded { amount, .. }, ..) => {
+                return Ok(Answer::Funded { amount, by_this_offer: false });
             }
             (CodeState::Unusable(cause), ..) => Err(Refusal::Code(cause)),
             (_, Offer::Gift(_), None) => Err(Refusal::UnknownGift),
@@ -164,8 +169,7 @@ impl<W: World, S: Shelf> Till<W, S> {
                 Err(Refusal::ExpiredGift)
             }
             (_, _, &Some(Record::Gift { amount, until })) => {
-                let (payment, source) = (self.world.random(), Source::Gift { until });
-                Ok(Record::Paid(Due { code, amount, payment, source }))
+                Ok(Record::Paid(Due { code, amount, source: Source::Gift { until } }))
             }
             (_, _, Some(_)) => Err(Refusal::Used),
             (_, Offer::Payment { signed: None, .. }, None) => Err(Refusal::Unpaid(None)),
@@ -239,12 +243,22 @@ impl<W: World, S: Shelf> Till<W, S> {
                 }
             }
             Some(Record::Paid(due)) => {
-                Some(due.after(self.world.deposit(due).await?, self.world.now()))
+                self.world.deposit(id, due).await?.err().map(|cause| due.refused(cause))
             }
             _ => return Ok(Step::Ended),
         };
         self.book.lock().replace(id, record.as_ref(), next.as_ref())?;
         Ok(if next.is_some_and(|it| it.code().is_some()) { Step::Moved } else { Step::Ended })
+    }
+
+    /// Strikes off a debt if another copy of the node has funded a code with its payment. Returns whether it stands.
+    pub async fn review(&self, id: Id, debt: &Debt) -> Result<bool> {
+        match self.world.check(debt.code, Some(id)).await? {
+            CodeState::IdIsUsed | CodeState::Funded { by_this_id: true, .. } => {
+                self.book.lock().replace(id, Some(&Record::Owed(debt.clone())), None).map(|_| false)
+            }
+            _ => Ok(true),
+        }
     }
 
     /// What a used nonce has brought the payee, if anything. That is due even if it is another sum, since a wallet signs
@@ -260,7 +274,6 @@ impl<W: World, S: Shelf> Till<W, S> {
         Ok((received > 0).then(|| Due {
             code: order.code,
             amount: money_of(received).unwrap_or(Money::MAX),
-            payment: self.world.random(),
             source: Source::Chain { payer: order.signed.authorization.from, transaction },
         }))
     }

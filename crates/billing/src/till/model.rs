@@ -2,10 +2,11 @@
 //!
 //! Answers are lost, writes fail half way, the chain's node lags and unconfirmed blocks are undone. Callers race, repeat
 //! and steal each other's offers, and payers use their nonces elsewhere. The node crashes at any `await`.
+//! Its disk is copied at any moment, and the copies run beside it or in its place.
 
 use std::cell::{RefCell, RefMut};
-use std::collections::BTreeMap;
-use std::pin::Pin;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context as TaskContext, Poll, Waker};
 
@@ -22,6 +23,7 @@ const PAYEE: Account = Account([1; 20]);
 const GIFTS: u8 = 3;
 const GIFT: u64 = 1000;
 const CODES: u64 = 24;
+const DISKS: usize = 3;
 
 /// A mistake in what the till is told, which stands for a missing rule. Each must be caught.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,14 +33,16 @@ enum Planted {
     LapseByOurClock,
     LaggingNodeSaysUnused,
     PaymentIsNotNamed,
-    ClosedIsForgottenAtOnce,
+    LedgerTakesAnIdTwice,
+    CodeIsJudgedBeforeTheId,
+    DebtsAreNotReviewed,
 }
 
 struct State {
     random: ChaCha8Rng,
     planted: Option<Planted>,
     is_stormy: bool,
-    /// Whether callers keep each code to this node, as a wallet does.
+    /// Whether there is one copy of the node, and callers keep each code to it, as a wallet does.
     are_tidy: bool,
     now: u64,
     /// Each with its time, and the authorizations that it took.
@@ -47,14 +51,15 @@ struct State {
     fixed: usize,
     waiting: Vec<Authorization>,
     offers: Vec<(DepositCode, Offer)>,
-    ledger: BTreeMap<Commitment, (Money, Option<Word>)>,
-    disk: BTreeMap<Id, Vec<u8>>,
-    /// The code that each record has last been saved with.
-    codes: BTreeMap<Id, DepositCode>,
+    ledger: BTreeMap<Commitment, (Money, Option<Id>)>,
+    disks: Vec<BTreeMap<Id, Vec<u8>>>,
+    /// The deposits that the ledger has turned away since their payment had funded another code.
+    repeats: usize,
 }
 
+/// As the node with the disk of this number sees it.
 #[derive(Clone)]
-struct Model(Rc<RefCell<State>>);
+struct Model(Rc<RefCell<State>>, usize);
 
 fn terms() -> Terms {
     Terms { network: Network(1), token: Token::usdc(Network(1)).unwrap(), payee: PAYEE }
@@ -136,35 +141,62 @@ impl State {
                 let code = Commitment(Element::from(self.random.random_range(0..4 * CODES)));
                 self.ledger.entry(code).or_insert((money_of(3).unwrap(), None));
             }
+            11 if !self.are_tidy && self.disks.len() < DISKS && self.chance(4) => {
+                self.disks.extend(self.disks.choose(&mut self.random).cloned());
+            }
             _ => {}
         }
     }
 
+    fn standing(&self, code: DepositCode, id: Option<Id>) -> CodeState {
+        let has_funded_another =
+            self.ledger.iter().any(|it| id.is_some() && it.1.1 == id && *it.0 != code.commitment);
+        let own = self.ledger.get(&code.commitment);
+        let is_heeded = match self.planted {
+            Some(Planted::LedgerTakesAnIdTwice) => false,
+            Some(Planted::CodeIsJudgedBeforeTheId) => own.is_none(),
+            _ => true,
+        };
+        match own {
+            _ if has_funded_another && is_heeded => CodeState::IdIsUsed,
+            Some(&(amount, by)) => {
+                CodeState::Funded { amount, by_this_id: id.is_some() && by == id }
+            }
+            None => CodeState::Usable,
+        }
+    }
+
     fn records(&self) -> impl Iterator<Item = (Id, Record)> {
-        self.disk.iter().map(|(id, bytes)| (*id, Record::from_bytes(bytes).unwrap()))
+        self.disks.iter().flatten().map(|(id, bytes)| (*id, Record::from_bytes(bytes).unwrap()))
     }
 
     /// Each payment and each gift is in exactly one place, and nothing else is anywhere.
     fn audit(&self) -> Result<()> {
-        let mut deposits = BTreeMap::from_iter(self.ledger.iter().filter(|it| it.1.1.is_some()));
-        let mut account_for = |id: Id, amount: Money| {
-            match Record::from_bytes(self.disk.get(&id).context("a payment has no record")?)? {
-                Record::Closed { .. } => {
-                    let deposit = deposits.remove(&self.codes[&id].commitment);
-                    ensure!(deposit.map(|it| it.0) == Some(amount), "a payment funded {deposit:?}");
-                }
-                Record::Owed(debt) => ensure!(!self.are_tidy && debt.amount == amount, "{debt:?}"),
-                Record::Gift { amount: left, .. } => ensure!(left == amount),
-                other => bail!("{other:?} never ends"),
-            }
-            Ok(())
-        };
         let payments = self.blocks.iter().flat_map(|it| &it.1).filter(|it| it.to == PAYEE);
         let gifts = (0..GIFTS).map(|it| (Id::of_gift(&Gift([it; 16])), GIFT));
-        let all = Vec::from_iter(payments.map(|it| (Id::of_order(it), it.value)).chain(gifts));
-        all.iter().try_for_each(|&(id, units)| account_for(id, money_of(units).unwrap()))?;
-        ensure!(deposits.is_empty(), "nobody paid for {deposits:?}");
-        ensure!(self.records().count() == all.len(), "a record stands for no payment");
+        let all = BTreeMap::from_iter(payments.map(|it| (Id::of_order(it), it.value)).chain(gifts));
+        for (&id, &units) in &all {
+            let amount = money_of(units).unwrap();
+            let funded = Vec::from_iter(self.ledger.values().filter(|it| it.1 == Some(id)));
+            ensure!(funded.len() <= 1, "a payment funded {} codes", funded.len());
+            ensure!(funded.iter().all(|it| it.0 == amount), "a payment funded {funded:?}");
+            let records = Vec::from_iter(self.records().filter(|it| it.0 == id).map(|it| it.1));
+            ensure!(!funded.is_empty() || !records.is_empty(), "a payment has no record");
+            for record in records {
+                match record {
+                    Record::Owed(_) if !funded.is_empty() => bail!("a payment is funded and owed"),
+                    Record::Owed(debt) => ensure!(!self.are_tidy && debt.amount == amount),
+                    // A copy may not know that it has been claimed.
+                    Record::Gift { amount: left, .. } => {
+                        ensure!(left == amount && (funded.is_empty() || self.disks.len() > 1))
+                    }
+                    other => bail!("{other:?} never ends"),
+                }
+            }
+        }
+        let mut named = self.ledger.values().filter_map(|it| it.1);
+        ensure!(named.all(|id| all.contains_key(&id)), "nobody paid for a deposit");
+        ensure!(self.records().all(|it| all.contains_key(&it.0)), "a record stands for no payment");
         Ok(())
     }
 }
@@ -199,23 +231,22 @@ impl World for Model {
         self.state().now
     }
 
-    fn random(&self) -> Word {
-        Word(self.state().random.random())
+    async fn check(&self, code: DepositCode, id: Option<Id>) -> Result<CodeState> {
+        self.ask(|it| Ok(it.standing(code, id))).await
     }
 
-    async fn check(&self, code: DepositCode) -> Result<CodeState> {
-        let state =
-            |it: Option<&(Money, _)>| it.map_or(CodeState::Usable, |it| CodeState::Funded(it.0));
-        self.ask(|it| Ok(state(it.ledger.get(&code.commitment)))).await
-    }
-
-    async fn deposit(&self, due: &Due) -> Result<Result<(), String>> {
+    async fn deposit(&self, id: Id, due: &Due) -> Result<Result<(), String>> {
         self.ask(|it| {
-            let is_unnamed = it.planted == Some(Planted::PaymentIsNotNamed);
-            let payment = if is_unnamed { Word(it.random.random()) } else { due.payment };
-            let ours = (due.amount, Some(payment));
-            let is_ours = *it.ledger.entry(due.code.commitment).or_insert(ours) == ours;
-            Ok(if is_ours { Ok(()) } else { Err("another payment".into()) })
+            let is_named = it.planted != Some(Planted::PaymentIsNotNamed);
+            match it.standing(due.code, Some(id)) {
+                CodeState::Usable => {
+                    _ = it.ledger.insert(due.code.commitment, (due.amount, Some(id)))
+                }
+                CodeState::IdIsUsed => it.repeats += 1,
+                CodeState::Funded { by_this_id: true, .. } if is_named => {}
+                _ => return Ok(Err("another payment".into())),
+            }
+            Ok(Ok(()))
         })
         .await
     }
@@ -266,108 +297,146 @@ impl World for Model {
 
 impl Shelf for Model {
     fn ids(&self) -> Result<Vec<Id>> {
-        Ok(self.state().disk.keys().copied().collect())
+        Ok(self.state().disks[self.1].keys().copied().collect())
     }
 
     fn get(&self, id: Id) -> Result<Option<Record>> {
-        let state = self.state();
-        let record = state.disk.get(&id).map(|it| Record::from_bytes(it)).transpose()?;
-        let forgets = state.planted == Some(Planted::ClosedIsForgottenAtOnce);
-        Ok(record.filter(|it| !(forgets && matches!(it, Record::Closed { .. }))))
+        self.state().disks[self.1].get(&id).map(|it| Record::from_bytes(it)).transpose()
     }
 
     fn put(&self, id: Id, record: Option<&Record>) -> Result<()> {
         let mut state = self.state();
         ensure!(!state.chance(40), "nothing was written");
         match record {
-            Some(record) => state.disk.insert(id, record.to_bytes()),
-            None => state.disk.remove(&id),
+            Some(record) => state.disks[self.1].insert(id, record.to_bytes()),
+            None => state.disks[self.1].remove(&id),
         };
-        state.codes.extend(record.and_then(Record::code).map(|code| (id, code)));
         ensure!(!state.chance(40), "it was written, and the sync failed");
         Ok(())
     }
 }
 
-/// It gives the record that it has begun, if any.
-type Task = Pin<Box<dyn Future<Output = Option<Id>>>>;
+type Node = Rc<Till<Model, Model>>;
 
-fn driver(till: &Rc<Till<Model, Model>>, id: Id) -> Task {
-    let till = till.clone();
-    Box::pin(async move {
+/// It gives the task of a record that it has begun, if any.
+struct Task(Pin<Box<dyn Future<Output = Option<Task>>>>);
+
+fn driver(till: Node, id: Id) -> Task {
+    Task(Box::pin(async move {
         while !matches!(till.advance(id, || true).await, Ok(Step::Ended)) {
             pause().await;
         }
         None
-    })
+    }))
 }
 
-/// One life of the node. In a storm it ends in a crash, and otherwise once all is done.
+fn start(model: &Model, disk: usize) -> Node {
+    let own = Model(model.0.clone(), disk);
+    Rc::new(Till::open(own.clone(), own).unwrap())
+}
+
+/// One life of some of the copies. In a storm it ends in a crash. Otherwise all of them run, until all is done.
 fn live(model: &Model) {
-    let till = Rc::new(Till::open(model.clone(), model.clone()).unwrap());
-    let mut resumed = Vec::from_iter(till.book.lock().live());
-    resumed.sort();
-    let mut tasks = Vec::from_iter(resumed.into_iter().map(|id| driver(&till, id)));
+    let mut disks = Vec::from_iter(0..model.state().disks.len());
+    disks.shuffle(&mut model.state().random);
+    while disks.len() > 1 && model.state().chance(3) {
+        disks.pop();
+    }
+    let tills = Vec::from_iter(disks.into_iter().map(|disk| start(model, disk)));
+    let mut tasks = Vec::new();
+    for till in &tills {
+        let resumed = BTreeSet::from_iter(till.book.lock().live());
+        tasks.extend(resumed.into_iter().map(|id| driver(till.clone(), id)));
+    }
     for _ in 0..20_000 {
         let mut state = model.state();
         if state.chance(150) || tasks.is_empty() && !state.is_stormy {
             return;
         } else if state.chance(12) {
-            let (till, (code, offer)) = (till.clone(), state.new_offer());
-            tasks.push(Box::pin(async move {
+            let till = tills.choose(&mut state.random).unwrap().clone();
+            let (code, offer) = state.new_offer();
+            tasks.push(Task(Box::pin(async move {
                 let Ok(Answer::Begun(id, _)) = till.offer(code, &offer).await else { return None };
-                Some(id)
-            }));
+                Some(driver(till, id))
+            })));
         } else if tasks.is_empty() || state.random.random_ratio(1, 3) {
             state.disturb();
         } else {
             let at = state.random.random_range(0..tasks.len());
             drop(state);
-            if let Poll::Ready(begun) =
-                tasks[at].as_mut().poll(&mut TaskContext::from_waker(Waker::noop()))
-            {
+            if let Poll::Ready(begun) = step(tasks[at].0.as_mut()) {
                 drop(tasks.swap_remove(at));
-                tasks.extend(begun.map(|id| driver(&till, id)));
+                tasks.extend(begun);
             }
         }
     }
 }
 
-/// Returns how many records were closed, and how many are owed.
-fn storm(seed: u64, planted: Option<Planted>) -> Result<[usize; 2]> {
+fn step<T>(task: Pin<&mut (impl Future<Output = T> + ?Sized)>) -> Poll<T> {
+    task.poll(&mut TaskContext::from_waker(Waker::noop()))
+}
+
+/// What each copy does with its debts every hour.
+fn review(model: &Model) {
+    let disks = model.state().disks.len();
+    for till in (0..disks).map(|disk| start(model, disk)) {
+        for id in till.world.ids().unwrap() {
+            if let Some(Record::Owed(debt)) = till.world.get(id).unwrap() {
+                let mut review = pin!(till.review(id, &debt));
+                while step(review.as_mut()).is_pending() {}
+            }
+        }
+    }
+}
+
+/// Returns how many codes were funded, how many debts are listed, and how many repeats the ledger turned away.
+fn storm(seed: u64, planted: Option<Planted>) -> Result<[usize; 3]> {
     let gift = Record::Gift { amount: money_of(GIFT).unwrap(), until: 1200 }.to_bytes();
-    let model = Model(Rc::new(RefCell::new(State {
-        random: ChaCha8Rng::seed_from_u64(seed),
-        planted,
-        is_stormy: true,
-        are_tidy: seed.is_multiple_of(2),
-        now: 1000,
-        blocks: vec![(0, Vec::new())],
-        fixed: 1,
-        waiting: Vec::new(),
-        offers: Vec::new(),
-        ledger: BTreeMap::new(),
-        disk: (0..GIFTS).map(|it| (Id::of_gift(&Gift([it; 16])), gift.clone())).collect(),
-        codes: BTreeMap::new(),
-    })));
+    let model = Model(
+        Rc::new(RefCell::new(State {
+            random: ChaCha8Rng::seed_from_u64(seed),
+            planted,
+            is_stormy: true,
+            are_tidy: seed.is_multiple_of(2),
+            now: 1000,
+            blocks: vec![(0, Vec::new())],
+            fixed: 1,
+            waiting: Vec::new(),
+            offers: Vec::new(),
+            ledger: BTreeMap::new(),
+            disks: vec![
+                (0..GIFTS).map(|it| (Id::of_gift(&Gift([it; 16])), gift.clone())).collect(),
+            ],
+            repeats: 0,
+        })),
+        0,
+    );
     (0..8).for_each(|_| live(&model));
     model.state().is_stormy = false;
     live(&model);
+    // A lone node's debts must be right with no review.
+    if model.state().disks.len() > 1 && planted != Some(Planted::DebtsAreNotReviewed) {
+        review(&model);
+    }
     let mut state = model.state();
     state.mine();
     state.audit()?;
-    let count = |is: fn(&Record) -> bool| state.records().filter(|it| is(&it.1)).count();
-    Ok([count(|it| matches!(it, Record::Closed { .. })), count(|it| matches!(it, Record::Owed(_)))])
+    let funded = state.ledger.values().filter(|it| it.1.is_some()).count();
+    Ok([
+        funded,
+        state.records().filter(|it| matches!(it.1, Record::Owed(_))).count(),
+        state.repeats,
+    ])
 }
 
 #[test]
 fn every_payment_and_gift_funds_once_or_is_owed() {
     let seeds = std::env::var("QUIETMETER_SEEDS").map_or(3000, |it| it.parse().unwrap());
     let run = |seed| storm(seed, None).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
-    let [closed, owed] =
-        (0..seeds).map(run).fold([0, 0], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
-    println!("{closed} funded and {owed} owed");
-    assert!(closed > seeds as usize && owed > 0, "the storms reach too little");
+    let add = |sum: [usize; 3], it: [usize; 3]| std::array::from_fn(|at| sum[at] + it[at]);
+    let [funded, owed, repeats] = (0..seeds).map(run).fold([0; 3], add);
+    println!("{funded} funded, {owed} owed and {repeats} turned away");
+    assert!(funded > seeds as usize && owed > 0 && repeats > 0, "the storms reach too little");
 }
 
 #[test]
@@ -379,7 +448,9 @@ fn each_planted_mistake_is_caught() {
         LapseByOurClock,
         LaggingNodeSaysUnused,
         PaymentIsNotNamed,
-        ClosedIsForgottenAtOnce,
+        LedgerTakesAnIdTwice,
+        CodeIsJudgedBeforeTheId,
+        DebtsAreNotReviewed,
     ] {
         let caught = (0..5000).find_map(|seed| Some((seed, storm(seed, Some(mistake)).err()?)));
         let (seed, breach) = caught.unwrap_or_else(|| panic!("{mistake:?} went unnoticed"));

@@ -1,4 +1,4 @@
-//! The deposits: their tiles, an index from commitment to position, and their payments.
+//! The deposits: their tiles, their payments, and an index to positions from both commitments and payments.
 //!
 //! All only grow, and a position never changes its leaf. So they may run ahead of the state, as they
 //! do while a snapshot is being fetched, and a snapshot need not contain them. Only a restore that takes the
@@ -23,6 +23,7 @@ type Bytes = &'static [u8];
 type Key = &'static [u8; 32];
 
 const TILES: TableDefinition<Place, Bytes> = TableDefinition::new("tiles");
+/// By commitment, and by [`Payment::key`].
 const POSITIONS: TableDefinition<Key, u32> = TableDefinition::new("positions");
 const PAYMENTS: TableDefinition<u64, Bytes> = TableDefinition::new("payments");
 
@@ -97,6 +98,14 @@ impl<Tiles: ReadableTable<Place, Bytes>, Positions, Payments> Tree<Tiles, Positi
     }
 }
 
+impl<Tiles, Positions: ReadableTable<Key, u32>, Payments> Tree<Tiles, Positions, Payments> {
+    /// It may be left from deposits that have since been replaced.
+    fn position(&self, key: &[u8; 32], size: u64) -> io::Result<Option<u64>> {
+        let position = self.positions.get(key).map_err(fault)?;
+        Ok(position.map(|at| u64::from(at.value())).filter(|at| *at < size))
+    }
+}
+
 impl<Tiles, Positions, Payments> Leaves for Tree<Tiles, Positions, Payments>
 where
     Tiles: ReadableTable<Place, Bytes>,
@@ -104,10 +113,7 @@ where
     Payments: ReadableTable<u64, Bytes>,
 {
     fn find(&self, commitment: &Commitment, size: u64) -> io::Result<Option<(u64, Money)>> {
-        let position = self.positions.get(commitment.0.as_bytes()).map_err(fault)?;
-        let Some(index) = position.map(|at| u64::from(at.value())).filter(|at| *at < size) else {
-            return Ok(None);
-        };
+        let Some(index) = self.position(commitment.0.as_bytes(), size)? else { return Ok(None) };
         let leaf = self.leaves(index..index + 1)?.first_chunk().and_then(Leaf::from_bytes);
         Ok(leaf.filter(|leaf| leaf.commitment == *commitment).map(|leaf| (index, leaf.amount)))
     }
@@ -118,6 +124,11 @@ where
 
     fn payment(&self, index: u64) -> io::Result<Option<Payment>> {
         self.payments.get(index).map_err(fault)?.map(|stored| decode(stored.value())).transpose()
+    }
+
+    fn funded_by(&self, payment: &Payment, size: u64) -> io::Result<Option<u64>> {
+        let Some(index) = self.position(&payment.key(), size)? else { return Ok(None) };
+        Ok((self.payment(index)? == Some(*payment)).then_some(index))
     }
 }
 
@@ -158,7 +169,7 @@ impl AppendLeaves for WriteTree<'_> {
         });
         written?;
         let index = index.map_err(io::Error::other)?;
-        self.index(&leaf.commitment, index)?;
+        self.index(leaf.commitment.0.as_bytes(), index)?;
         // A copy that failed its check may have left one here.
         self.payments.remove(index).map_err(fault)?;
         payment.map_or(Ok(()), |payment| self.name_payment(payments, index, payment))?;
@@ -167,20 +178,21 @@ impl AppendLeaves for WriteTree<'_> {
 }
 
 impl WriteTree<'_> {
-    /// Lets [`Leaves::find`] find `commitment` at `index`.
-    pub fn index(&mut self, commitment: &Commitment, index: u64) -> io::Result<()> {
+    /// Lets the deposit at `index` be found by `key`.
+    pub fn index(&mut self, key: &[u8; 32], index: u64) -> io::Result<()> {
         let position = u32::try_from(index).expect("the tree has 2^28 places");
-        self.positions.insert(commitment.0.as_bytes(), position).map(drop).map_err(fault)
+        self.positions.insert(key, position).map(drop).map_err(fault)
     }
 
     /// Records the payment of the deposit at `index`, which has none yet.
-    pub fn name_payment(
+    fn name_payment(
         &mut self,
         payments: &mut PaymentsHash,
         index: u64,
         payment: Payment,
     ) -> io::Result<()> {
         payments.add(index, &payment);
+        self.index(&payment.key(), index)?;
         self.payments.insert(index, &*encode(&payment)?).map(drop).map_err(fault)
     }
 

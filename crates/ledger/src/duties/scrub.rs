@@ -11,7 +11,6 @@ use quietmeter_credit::tree::{Frontier, Leaf, TILE_LEVELS, TileId};
 use quietmeter_ledger_core::deposit::PaymentsHash;
 use quietmeter_ledger_core::payouts::Tally;
 use quietmeter_ledger_core::state::Leaves;
-use quietmeter_protocol::Commitment;
 
 use crate::disk::{Applied, Disk, Reading, Trouble, Writing, wrong};
 use crate::limits::{FILE_CHECK, FIRST_SCRUB, SCRUB_LEAVES, SCRUB_REST};
@@ -91,7 +90,7 @@ pub async fn check_deposits(disk: &Disk, latest: impl Fn() -> Arc<Applied>) -> i
             tracing::error!(deposits = unindexed.len(), "mending the index of deposits");
             let mend = move |disk: &Writing| {
                 let mut tree = disk.tree()?;
-                unindexed.iter().try_for_each(|(commitment, index)| tree.index(commitment, *index))
+                unindexed.iter().try_for_each(|(key, index)| tree.index(key, *index))
             };
             disk.write(mend).await?;
         }
@@ -107,8 +106,8 @@ pub async fn check_deposits(disk: &Disk, latest: impl Fn() -> Arc<Applied>) -> i
 struct Walk {
     frontier: Frontier,
     payments: PaymentsHash,
-    /// The index follows from the leaves, so these need no other node.
-    unindexed: Vec<(Commitment, u64)>,
+    /// The index follows from the leaves and payments, so these need no other node.
+    unindexed: Vec<([u8; 32], u64)>,
 }
 
 impl Walk {
@@ -121,7 +120,7 @@ impl Walk {
             let appended = self.frontier.append(&leaf, |level, bytes| levels[level].extend(bytes));
             appended.map_err(io::Error::other)?;
             match tree.find(&leaf.commitment, latest.state.frontier.size())? {
-                None => self.unindexed.push((leaf.commitment, index)),
+                None => self.unindexed.push((*leaf.commitment.0.as_bytes(), index)),
                 // What is under a published root stands, on every node alike.
                 Some((other, _))
                     if other != index && other.max(index) >= latest.state.head().size =>
@@ -137,9 +136,12 @@ impl Walk {
                 return Err(wrong("a tile does not follow from the deposits under it"));
             }
         }
-        tree.payments(range)?
-            .iter()
-            .for_each(|(index, payment)| self.payments.add(*index, payment));
+        for (index, payment) in tree.payments(range)? {
+            self.payments.add(index, &payment);
+            if tree.funded_by(&payment, latest.state.frontier.size())?.is_none() {
+                self.unindexed.push((payment.key(), index));
+            }
+        }
         Ok(self)
     }
 }

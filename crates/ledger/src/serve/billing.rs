@@ -1,6 +1,6 @@
 //! The HTTPS and JSON interface for a billing system. `docs/sell/billing.md` specifies it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -14,7 +14,8 @@ use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_client::{
     CodeState, DepositRefusal, IfExpired, Receipt, Verdict, verdict_as_json,
 };
-use quietmeter_ledger_core::deposit::{Deposits, Item, Order};
+use quietmeter_ledger_core::ONCE_SINCE;
+use quietmeter_ledger_core::deposit::{Deposit, Deposits, Item, Order, Payment};
 use quietmeter_ledger_core::state::Leaves;
 use quietmeter_protocol::{DepositCode, Voucher};
 use quietmeter_transport::{Certificate, CertificateError, Door, Role};
@@ -46,6 +47,9 @@ const IN_DOUBT: &str = "this code already holds that amount, and nothing changed
 #[serde(deny_unknown_fields)]
 struct Check {
     code: String,
+    payment: Option<String>,
+    #[serde(default)]
+    once: bool,
 }
 
 #[derive(Deserialize)]
@@ -246,13 +250,19 @@ async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
     if request.deposits.len() > BILLING_DEPOSITS {
         return Err(too_large(BILLING_DEPOSITS, "deposits"));
     }
+    for item in &request.deposits {
+        check_once(node, item.once, &item.payment)?;
+    }
     let (mut results, mut size) = (Vec::new(), 0);
     for items in request.deposits.chunks(BATCH) {
-        let parse = |item: &Item| Ok(item.order(code(&item.code)?));
+        let parse = |item: &Item| {
+            let deposit = Deposit { code: code(&item.code)?, amount: item.nano_dollars };
+            Ok(Order { deposit, payment: payment(node, deposit.code, item.once, &item.payment) })
+        };
         let parsed: Vec<Result<Order, Value>> = items.iter().map(parse).collect();
         let orders: Vec<Order> = parsed.iter().flatten().copied().collect();
         let outcomes = serve::deposit(node, &orders).await?;
-        let named = named_among(
+        let named = payments_of(
             node,
             outcomes.iter().flatten().filter(|it| it.repeated).map(|it| it.index).collect(),
         )
@@ -265,7 +275,7 @@ async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
             let result = match item.and_then(outcome) {
                 Ok((Order { payment, .. }, Receipt { index, repeated })) => {
                     size = size.max(index + 1);
-                    match (repeated, payment.is_some() && named.contains(&index)) {
+                    match (repeated, payment.is_some() && named.contains_key(&index)) {
                         (false, _) => json!({"status": "funded", "index": index}),
                         (true, true) => json!({"status": "already_funded", "index": index}),
                         (true, false) => {
@@ -285,9 +295,35 @@ async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
     Ok(format!(r#"{{"results":[{}]}}"#, results.join(",")))
 }
 
-/// Those of the deposits at `indexes` that named their payment.
-async fn named_among(node: &Node, indexes: BTreeSet<u64>) -> Result<BTreeSet<u64>, Failure> {
-    let Some(&last) = indexes.last() else { return Ok(indexes) };
+/// Go and protobuf send an empty string for one that is not set.
+fn named(id: &Option<String>) -> Option<&str> {
+    id.as_deref().filter(|id| !id.trim().is_empty())
+}
+
+fn check_once(node: &Node, once: bool, id: &Option<String>) -> Result<(), Rejection> {
+    if once && named(id).is_none() {
+        return Err(invalid("`once` needs a `payment`"));
+    }
+    if once && node.replica()?.applied().state.format < ONCE_SINCE {
+        let cause = "`once` needs every ledger node and store node running the new release";
+        return Err(unavailable(cause).into());
+    }
+    Ok(())
+}
+
+fn payment(node: &Node, code: DepositCode, once: bool, id: &Option<String>) -> Option<Payment> {
+    named(id).map(|id| match once {
+        true => Payment::once(&node.config.head_key, id),
+        false => Payment::new(&code.commitment, id),
+    })
+}
+
+/// The payments that the deposits at `indexes` named.
+async fn payments_of(
+    node: &Node,
+    indexes: BTreeSet<u64>,
+) -> Result<BTreeMap<u64, Payment>, Failure> {
+    let Some(&last) = indexes.last() else { return Ok(BTreeMap::new()) };
     // The leader has made them, and this node may lag.
     if node.replica()?.applied().state.frontier.size() <= last {
         node.replica()?.current().await?;
@@ -296,7 +332,7 @@ async fn named_among(node: &Node, indexes: BTreeSet<u64>) -> Result<BTreeSet<u64
         let tree = disk.tree()?;
         indexes
             .into_iter()
-            .filter_map(|it| Some(tree.payment(it).transpose()?.map(|_| it)))
+            .filter_map(|it| Some(tree.payment(it).transpose()?.map(|named| (it, named))))
             .collect()
     };
     node.disk.read(read).await.map_err(unavailable)
@@ -307,10 +343,18 @@ async fn check(node: &Node, request: Check) -> Result<Value, Rejection> {
         Ok(code) => code,
         Err(refused) => return Ok(refused),
     };
-    Ok(match serve::check_code(node, code).await? {
+    check_once(node, request.once, &request.payment)?;
+    let payment = payment(node, code, request.once, &request.payment);
+    Ok(match serve::check_code(node, code, payment).await? {
         CodeState::Usable { last_epoch } => json!({"status": "usable", "last_epoch": last_epoch}),
         CodeState::Funded { index, amount } => {
-            json!({"status": "already_funded", "index": index, "nano_dollars": amount})
+            let mut result =
+                json!({"status": "already_funded", "index": index, "nano_dollars": amount});
+            if let Some(payment) = payment {
+                let named = payments_of(node, [index].into()).await?;
+                result["same_payment"] = (named.get(&index) == Some(&payment)).into();
+            }
+            result
         }
         CodeState::Unusable(cause) => refusal(cause),
     })
@@ -357,6 +401,7 @@ fn refusal(cause: DepositRefusal) -> Value {
         DepositRefusal::OtherPayment => "other_payment",
         DepositRefusal::TooSmall { .. } => "amount_too_small",
         DepositRefusal::TooLarge { .. } => "amount_too_large",
+        DepositRefusal::PaymentUsed => "payment_used",
     };
     refused(reason, cause.to_string())
 }

@@ -145,7 +145,7 @@ pub async fn answer(
             let orders: Vec<_> = deposits.into_iter().map(Order::from).collect();
             deposit(&node, &orders).await.map(Success::Deposits)
         }
-        Request::CheckCode(code) => check_code(&node, code).await.map(Success::Code),
+        Request::CheckCode(code) => check_code(&node, code, None).await.map(Success::Code),
         Request::Totals => Ok(Success::Totals(node.replica()?.agreed().await?.state.totals())),
         Request::Status => status(&node).await.map(|status| Success::Status(status.into())),
         Request::Change(command) => {

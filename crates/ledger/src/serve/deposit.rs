@@ -4,7 +4,7 @@ use quietmeter_credit::tree::Leaf;
 use quietmeter_ledger_client::limits::BATCH;
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_client::{CodeState, Deposit, DepositRefusal, Receipt};
-use quietmeter_ledger_core::deposit::Order;
+use quietmeter_ledger_core::deposit::{Order, Payment};
 use quietmeter_ledger_core::state::{Change, Offer, Outcome, State};
 use quietmeter_protocol::{DepositCode, Money};
 
@@ -81,11 +81,11 @@ async fn screen(node: &Node, orders: &[Order]) -> Result<Vec<Option<DepositRefus
     let (current, orders) = (replica.current().await?, orders.to_vec());
     let read = move |disk: &Reading| {
         let tree = disk.tree()?;
-        for (Order { deposit: Deposit { code, .. }, .. }, refusal) in
+        for (Order { deposit: Deposit { code, .. }, payment }, refusal) in
             orders.iter().zip(&mut refusals)
         {
             if refusal.is_some() && code.is_for(&deployment) {
-                match current.state.code_state(&code.commitment, code.opened, &tree)? {
+                match current.state.code_state(&code.commitment, code.opened, *payment, &tree)? {
                     CodeState::Funded { .. } => *refusal = None,
                     CodeState::Unusable(cause) => *refusal = Some(cause),
                     CodeState::Usable { .. } => {}
@@ -97,8 +97,12 @@ async fn screen(node: &Node, orders: &[Order]) -> Result<Vec<Option<DepositRefus
     node.disk.read(read).await.map_err(unavailable)
 }
 
-/// Whether `code` is funded, or could be.
-pub async fn check_code(node: &Node, code: DepositCode) -> Result<CodeState, Failure> {
+/// Whether `code` is funded, or could be with `payment`.
+pub async fn check_code(
+    node: &Node,
+    code: DepositCode,
+    payment: Option<Payment>,
+) -> Result<CodeState, Failure> {
     let current = node.replica()?.agreed().await?;
     knows_epoch(&current.state)?;
     current.state.wait_for_rotation().map_or(Ok(()), |wait| Err(unavailable(wait)))?;
@@ -106,7 +110,7 @@ pub async fn check_code(node: &Node, code: DepositCode) -> Result<CodeState, Fai
         return Ok(CodeState::Unusable(DepositRefusal::OtherDeployment));
     }
     let read = move |disk: &Reading| {
-        current.state.code_state(&code.commitment, code.opened, &disk.tree()?)
+        current.state.code_state(&code.commitment, code.opened, payment, &disk.tree()?)
     };
     node.disk.read(read).await.map_err(unavailable)
 }

@@ -12,13 +12,14 @@ use quietmeter_protocol::{Height, Root};
 use quietmeter_shardmap::Showing;
 use quietmeter_testkit::{eventually, free_address, until};
 use quietmeter_transport::Role;
+use serde_json::json;
 
 use crate::generations::announced;
 use crate::harness::{Cluster, DAY_MS, Keeper};
 use crate::keepers::{hasty, is_held_back, waits_because};
 use crate::rollback::{back_up, lose_and_restore, newest};
 use crate::showing::show;
-use crate::upgrade::deposit_with_payment;
+use crate::upgrade::{deposit_once, deposit_with_payment, post};
 
 /// Backs up an empty ledger, loses every disk, and restores it. No node runs.
 pub async fn restored_with_epochs_of(epoch_ms: u64) -> Cluster {
@@ -71,6 +72,45 @@ async fn a_backup_of_any_age_gets_every_deposit_payment_and_root_back() {
         cluster.fund(count..count + 1).await;
         count += 1;
     }
+}
+
+#[tokio::test]
+async fn a_payment_that_is_for_once_funds_no_second_code_after_a_restore_or_at_a_wiped_node() {
+    let (mut cluster, file) = backed_up(DAY_MS).await;
+    cluster.fund(0..1).await;
+    assert!(deposit_once(&cluster, 1, " ").await.starts_with("HTTP/1.1 400"));
+    assert!(deposit_once(&cluster, 1, "p").await.contains(r#""status":"funded""#));
+    let judge = async |cluster: &Cluster| {
+        let check = async |number, payment| {
+            let code = cluster.deposit(number).code.to_string();
+            let question = json!({"code": code, "payment": payment, "once": true});
+            eventually("an answer to billing", async || {
+                let answer = post(cluster, "/v1/codes/check", question.clone()).await;
+                (!answer.starts_with("HTTP/1.1 503")).then_some(answer)
+            })
+            .await
+        };
+        assert!(check(1, "p").await.contains(r#""same_payment":true"#));
+        assert!(check(1, "q").await.contains(r#""same_payment":false"#));
+        assert!(check(2, "q").await.contains("usable"));
+        assert!(deposit_once(cluster, 1, "p").await.contains("already_funded"));
+        // That comes first, also where the code has been funded in another way.
+        for number in [0, 2] {
+            assert!(check(number, "p").await.contains("payment_used"));
+            assert!(deposit_once(cluster, number, "p").await.contains("payment_used"));
+        }
+        cluster.check(0, 2).await;
+    };
+    judge(&cluster).await;
+    lose_and_restore(&mut cluster, &file).await;
+    cluster.start_restored().await;
+    cluster.all_ready().await;
+    judge(&cluster).await;
+    cluster.stop(0).await;
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.ready(0).await;
+    judge(&cluster).await;
 }
 
 #[tokio::test]

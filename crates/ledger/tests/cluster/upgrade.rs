@@ -71,16 +71,26 @@ async fn beside_an_old_member(cluster: &mut Cluster) -> Peer {
     cluster.peers.pop().unwrap()
 }
 
-/// The whole HTTP response.
 pub async fn deposit_with_payment(cluster: &Cluster, number: u64, payment: &str) -> String {
+    let Deposit { code, amount } = cluster.deposit(number);
+    let item = json!({ "code": code.to_string(), "nano_dollars": amount, "payment": payment });
+    post(cluster, "/v1/deposits", json!({ "deposits": [item] })).await
+}
+
+pub async fn deposit_once(cluster: &Cluster, number: u64, payment: &str) -> String {
+    let Deposit { code, amount } = cluster.deposit(number);
+    let item = json!({ "code": code.to_string(), "nano_dollars": amount, "payment": payment, "once": true });
+    post(cluster, "/v1/deposits", json!({ "deposits": [item] })).await
+}
+
+/// The whole HTTP response.
+pub async fn post(cluster: &Cluster, path: &str, body: serde_json::Value) -> String {
     let credentials = cluster.authority.credentials("billing", Role::Billing).unwrap();
     let socket = TcpStream::connect(cluster.billing.as_ref().unwrap()).await.unwrap();
     let name = "ledger-0.ledger.quietmeter.internal".try_into().unwrap();
     let mut stream = TlsConnector::from(credentials.client()).connect(name, socket).await.unwrap();
-    let Deposit { code, amount } = cluster.deposit(number);
-    let item = json!({ "code": code.to_string(), "nano_dollars": amount, "payment": payment });
-    let body = json!({ "deposits": [item] }).to_string();
-    let head = "POST /v1/deposits HTTP/1.1\r\nconnection: close\r\ncontent-length";
+    let body = body.to_string();
+    let head = format!("POST {path} HTTP/1.1\r\nconnection: close\r\ncontent-length");
     stream.write_all(format!("{head}: {}\r\n\r\n{body}", body.len()).as_bytes()).await.unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).await.unwrap();
@@ -108,6 +118,7 @@ async fn a_member_of_the_release_before_holds_the_upgrade_back_and_cannot_return
     let mut cluster = released("0.2.0");
     let old = beside_an_old_member(&mut cluster).await;
     cluster.fund(300..310).await;
+    assert!(deposit_once(&cluster, 998, "o").await.starts_with("HTTP/1.1 503"));
     assert!(can_be_read_by_the_release_before(&cluster).await);
 
     cluster.operator().remove_member(&old.name).await.unwrap();

@@ -94,7 +94,7 @@ impl Owed {
         if debts.is_empty() {
             note("nothing is owed");
         }
-        debts.into_iter().try_for_each(|(id, Debt { amount, payer, transaction, cause })| {
+        debts.into_iter().try_for_each(|(id, Debt { amount, payer, transaction, cause, .. })| {
             print(format_args!("{id} {amount} to {payer}, paid in {transaction}: {cause}"))
         })
     }
