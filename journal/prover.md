@@ -3,9 +3,7 @@
 The aim for a cold proof was 150 ms on one core and 50 on eight with IFMA, 300 and 80 without, and a wait of a
 few milliseconds for a wallet that is warm. A prototype's stock prover took 824 ms.
 
-```
-RAYON_NUM_THREADS=1 taskset -c 0 cargo run --release -p quietmeter-circuit --example prover_speed -- portable
-```
+This prover now serves only the import of old credit. So its proofs ahead of time and its stored multiples are gone, and so is the example `prover_speed` that gave these figures. Commit 1e89b94a has them.
 
 ## Work that was designed away
 

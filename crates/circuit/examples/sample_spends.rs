@@ -49,7 +49,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         Witness { ticket: other_lane, transferred: Some((ticket, refund)), ..fresh.clone() },
     ] {
         let digest = to_element(random_scalar());
-        list(digest, prover.prepare(&witness)?.finish(digest));
+        list(digest, prover.prove(&witness, digest)?);
     }
 
     let gate = ticket.gate(6).ok_or("the deposit is from after the switch")?;

@@ -17,5 +17,5 @@ pub mod tree;
 mod vectors;
 mod witness;
 
-pub use groth16::{KeyError, Prepared, Prover, ProvingKey, Trapdoor, setup, setup_bridge};
+pub use groth16::{KeyError, Prover, ProvingKey, Trapdoor, setup, setup_bridge};
 pub use witness::{ProveError, Witness};

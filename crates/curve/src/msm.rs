@@ -8,16 +8,13 @@ use group::{Curve, Group};
 use rayon::prelude::*;
 
 use crate::Engine;
-use crate::digits::{Digit, HALF_BITS, Radix, Signed, WHOLE_BITS};
+use crate::digits::{Digit, HALF_BITS, Radix, Signed};
 use crate::engine::dispatch;
 use crate::field::{Field, invert_all};
-use crate::point::{Base, shifted};
+use crate::point::Base;
 use crate::portable::Portable;
 use crate::randomizer::LAMBDA;
 use crate::runs::{PIECES, Runs, Term, sum_runs};
-
-/// Bases whose multiples one task works out.
-const SHIFTED_TOGETHER: usize = 64;
 
 /// Points that are multiplied by new scalars again and again, such as those of a proving key.
 pub struct FixedBases<G> {
@@ -64,51 +61,6 @@ impl<G: Base> FixedBases<G> {
             })
             .collect();
         places.iter().rfold(G::Curve::identity(), |sum, place| doubled(sum, radix.bits) + place)
-    }
-}
-
-/// Some of a list of bases, each stored times every power of one radix. All places of all scalars
-/// then share one set of buckets, which can be larger, and so there are about a quarter fewer additions.
-pub struct ShiftedBases<G> {
-    engine: Engine,
-    radix: Radix,
-    positions: Vec<usize>,
-    /// By position, then place.
-    points: Vec<G>,
-}
-
-impl<G: Base> FixedBases<G> {
-    /// Takes 255 doublings and room for about 20 points for each base that is `wanted`.
-    pub fn shifted(&self, wanted: impl Fn(usize) -> bool) -> ShiftedBases<G> {
-        let bases = self.positions.iter().copied().zip(self.points.iter().copied().step_by(2));
-        let (positions, bases): (Vec<_>, Vec<_>) = bases.filter(|(at, _)| wanted(*at)).unzip();
-        let radix = cheapest(WHOLE_BITS, |radix| radix.places() * bases.len() + 3 * radix.ranks());
-        let mut points = vec![G::identity(); bases.len() * radix.places()];
-        let rows = points.par_chunks_mut(SHIFTED_TOGETHER * radix.places());
-        rows.zip(bases.par_chunks(SHIFTED_TOGETHER)).for_each(|(rows, bases)| {
-            let made =
-                dispatch!(self.engine, T => shifted::<G, T>(bases, radix.bits, radix.places()));
-            rows.copy_from_slice(&made);
-        });
-        ShiftedBases { engine: self.engine, radix, positions, points }
-    }
-}
-
-impl<G: Base> ShiftedBases<G> {
-    /// The part of the sum that these bases make. It sets their scalars to zero, so that
-    /// [`FixedBases::vartime_sum`] then gives the rest.
-    pub fn vartime_take(&self, scalars: &mut [Scalar]) -> G::Curve {
-        let (radix, recode) = (self.radix, self.radix.recoder());
-        let signed = |&position: &usize| Signed::new(&scalars[position]);
-        let terms: Vec<_> = self.positions.par_iter().map(signed).map(recode).collect();
-        self.positions.iter().for_each(|&position| scalars[position] = Scalar::default());
-        let digits = || {
-            terms.iter().enumerate().flat_map(move |(base, digits)| {
-                let term = move |place| Some((base * radix.places() + place, digits.at(place)?));
-                (0..radix.places()).filter_map(term)
-            })
-        };
-        weighed(self.engine, &self.points, &sort_into_buckets(digits, radix), radix)
     }
 }
 

@@ -180,26 +180,6 @@ fn a_sum_over_points_outside_the_subgroup_stays_on_the_curve() {
     }
 }
 
-fn shifted_sums_agree<G: Base>() {
-    let mut rng = rng();
-    for (count, every) in [(0, 1), (1, 1), (9, 2), (700, 1), (700, 3)] {
-        let bases = awkward_bases::<G>(count, &mut rng);
-        let scalars: Vec<_> = bases.iter().map(|_| awkward_scalar(&mut rng)).collect();
-        for engine in Engine::available() {
-            let (fixed, mut rest) = (FixedBases::new(engine, &bases), scalars.clone());
-            let part = fixed.shifted(|at| at % every == 0).vartime_take(&mut rest);
-            assert_eq!(part + fixed.vartime_sum(&rest), plain_sum(&bases, &scalars));
-            assert!(every > 1 || bool::from(fixed.vartime_sum(&rest).is_identity()));
-        }
-    }
-}
-
-#[test]
-fn shifted_sums_agree_in_both_groups() {
-    shifted_sums_agree::<G1Affine>();
-    shifted_sums_agree::<G2Affine>();
-}
-
 fn tables_agree<G: Base>() {
     let mut rng = rng();
     for (bases, bits, lists) in [(1, 2, 3), (1, 5, 1100), (9, 8, 1), (12, 3, 40), (0, 4, 2)] {

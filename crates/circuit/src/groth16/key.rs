@@ -18,7 +18,7 @@ pub struct ProvingKey {
     pub(super) points: Points,
     pub(super) beta_g1: G1Affine,
     pub(super) delta_g1: G1Affine,
-    /// `u_digest(tau) v_j(tau) / delta`, with which the digest can be added to a proof last. `Z`
+    /// `u_digest(tau) v_j(tau) / delta`, with which earlier releases added the digest to a proof last. `Z`
     /// divides each product, so anyone could compute these from `quotient`.
     pub(super) digest: Vec<G1Affine>,
 }

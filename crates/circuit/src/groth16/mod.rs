@@ -17,5 +17,5 @@ mod tests;
 
 pub use self::key::{KeyError, ProvingKey};
 pub use self::points::{Points, Reader, Shape};
-pub use self::prover::{Prepared, Prover};
+pub use self::prover::Prover;
 pub use self::setup::{Trapdoor, setup, setup_bridge};

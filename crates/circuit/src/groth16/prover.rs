@@ -8,9 +8,7 @@ use std::mem::take;
 
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use ff::Field;
-use group::Group;
-use parking_lot::Mutex;
-use quietmeter_credit::{RefundPublicKey, random_scalar, to_scalar};
+use quietmeter_credit::{RefundPublicKey, random_scalar};
 use quietmeter_curve::{Engine, FixedBases};
 use quietmeter_protocol::{Claim, Element, Salt};
 use quietmeter_verifier::{Proof, ProofBytes};
@@ -18,7 +16,7 @@ use zeroize::Zeroizing;
 
 use super::sums::{PathName, RunningSum};
 use super::{ProvingKey, domain};
-use crate::statement::{DIGEST, Kind, PUBLIC_VARIABLES, Statement};
+use crate::statement::{Kind, PUBLIC_VARIABLES, Statement};
 use crate::system::Evaluator;
 use crate::{ProveError, Witness};
 
@@ -33,24 +31,10 @@ pub struct Prover {
     alpha: G1Affine,
     beta: G2Affine,
     delta: G2Affine,
-    a_per_digest: G1Affine,
     a: RunningSum<G1Affine>,
     b: RunningSum<G2Affine>,
     /// Over the private variables and then the quotient: one long sum costs less than two.
     c: RunningSum<G1Affine>,
-    c_per_digest: RunningSum<G1Affine>,
-    precomputing: Mutex<()>,
-}
-
-/// A proof that lacks only its request. It cannot be copied, because two proofs finished from one
-/// would share their randomness.
-pub struct Prepared {
-    claim: Claim,
-    a: G1Projective,
-    b: G2Affine,
-    c: G1Projective,
-    /// What `a` and `c` gain for each unit of the digest.
-    per_digest: [G1Projective; 2],
 }
 
 struct Solution {
@@ -74,24 +58,13 @@ impl Prover {
             alpha: key.points.alpha_g1,
             beta: key.points.beta_g2,
             delta: key.points.delta_g2,
-            a_per_digest: key.points.a[DIGEST],
             a: in_g1(&key.points.a),
             b: RunningSum::new(FixedBases::new(engine, &key.points.b)),
             c: in_g1(&[key.points.c, key.points.quotient].concat()),
-            c_per_digest: in_g1(&key.digest),
-            precomputing: Mutex::new(()),
         }
     }
 
-    /// Spends about six proofs' time and 50 MB on making later proofs cheaper. It goes by what has
-    /// changed from one proof to the next so far, so call it after several. Proofs can go on meanwhile.
-    pub fn precompute(&self) {
-        let Some(_alone) = self.precomputing.try_lock() else { return };
-        [&self.c, &self.a, &self.c_per_digest].into_iter().for_each(RunningSum::precompute);
-        self.b.precompute();
-    }
-
-    /// A proof for a request that is already known. It costs a little less than [`Self::prepare`].
+    /// A proof for the request with this digest.
     pub fn prove(
         &self,
         witness: &Witness,
@@ -108,23 +81,11 @@ impl Prover {
         salt: Salt,
     ) -> Result<(Claim, ProofBytes), ProveError> {
         let (claim, solution) = self.solve(witness, digest, salt)?;
-        let nothing_more = [G1Projective::identity(); 2];
-        Ok(self.randomize(claim, self.sums(&solution), nothing_more).finish(Element::default()))
-    }
-
-    /// Does all the work that does not depend on the request.
-    pub fn prepare(&self, witness: &Witness) -> Result<Prepared, ProveError> {
-        self.prepare_with_salt(witness, random_salt())
-    }
-
-    /// The same, with a `salt` as for [`Self::prove_with_salt`].
-    pub fn prepare_with_salt(&self, witness: &Witness, salt: Salt) -> Result<Prepared, ProveError> {
-        let (claim, solution) = self.solve(witness, Element::default(), salt)?;
-        let (sums, per_digest) = rayon::join(
-            || self.sums(&solution),
-            || self.c_per_digest.vartime_sum(solution.path, &[&solution.variables]),
-        );
-        Ok(self.randomize(claim, sums, [self.a_per_digest.into(), per_digest]))
+        let (a, b, c) = self.sums(&solution);
+        let (r, s) = (random_scalar(), random_scalar());
+        let over_r = r.invert().expect("a random scalar is not zero");
+        let (a, b, c) = (a * over_r, (b + self.delta * s) * r, c + a * s);
+        Ok((claim, Proof { a: a.into(), b: b.into(), c: c.into() }.to_bytes()))
     }
 
     /// The quotient comes before any sum. Beside them, its threads would stop to help with their
@@ -155,37 +116,8 @@ impl Prover {
         let (c, (b, a)) = rayon::join(c, || rayon::join(b, a));
         (a, b, c)
     }
-
-    fn randomize(
-        &self,
-        claim: Claim,
-        (a, b, c): (G1Projective, G2Projective, G1Projective),
-        [a_per_digest, c_per_digest]: [G1Projective; 2],
-    ) -> Prepared {
-        let (r, s) = (random_scalar(), random_scalar());
-        let over_r = r.invert().expect("a random scalar is not zero");
-        Prepared {
-            claim,
-            a: a * over_r,
-            b: ((b + self.delta * s) * r).into(),
-            c: c + a * s,
-            per_digest: [a_per_digest * over_r, c_per_digest + a_per_digest * s],
-        }
-    }
 }
 
 fn random_salt() -> Salt {
     getrandom::u64().expect("the operating system has randomness")
-}
-
-impl Prepared {
-    pub fn claim(&self) -> &Claim {
-        &self.claim
-    }
-
-    /// Binds the proof to a request, in two multiplications.
-    pub fn finish(self, digest: Element) -> (Claim, ProofBytes) {
-        let [a, c] = self.per_digest.map(|point| point * to_scalar(digest));
-        (self.claim, Proof { a: (self.a + a).into(), b: self.b, c: (self.c + c).into() }.to_bytes())
-    }
 }

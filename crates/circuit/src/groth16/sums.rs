@@ -1,16 +1,13 @@
 //! Sums of many points, each times its own scalar. They are nearly all of a proof's cost.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use blstrs::Scalar;
 use group::Group;
 use parking_lot::Mutex;
-use quietmeter_curve::{Base, FixedBases, ShiftedBases};
+use quietmeter_curve::{Base, FixedBases};
 use quietmeter_protocol::{Commitment, Root};
 use zeroize::Zeroizing;
-
-/// A wallet proves under two roots in turn: the newest, and the checkpoint when it works ahead.
-const PATHS: usize = 2;
 
 /// A deposit and a root, which between them fix the variables of a path.
 pub type PathName = (Commitment, Root);
@@ -22,11 +19,7 @@ pub type PathName = (Commitment, Root);
 /// of an old one's, so the time of the differences alone would show the deposit's age.
 pub struct RunningSum<G: Base> {
     bases: FixedBases<G>,
-    shifted: OnceLock<ShiftedBases<G>>,
-    /// The last sum of each recent path, newest first.
-    last: Mutex<Vec<Arc<Summed<G>>>>,
-    /// The scalars that have changed by more than a few bits' worth under one path.
-    restless: Mutex<Vec<bool>>,
+    last: Mutex<Option<Arc<Summed<G>>>>,
 }
 
 struct Summed<G: Base> {
@@ -37,15 +30,7 @@ struct Summed<G: Base> {
 
 impl<G: Base> RunningSum<G> {
     pub fn new(bases: FixedBases<G>) -> Self {
-        Self { bases, shifted: OnceLock::new(), last: Mutex::default(), restless: Mutex::default() }
-    }
-
-    /// Stores multiples of the bases whose scalars have been seen to change, for all later sums.
-    pub fn precompute(&self) {
-        let restless = self.restless.lock().clone();
-        if self.shifted.get().is_none() && !restless.is_empty() {
-            let _ = self.shifted.set(self.bases.shifted(|at| restless[at]));
-        }
+        Self { bases, last: Mutex::default() }
     }
 
     pub fn vartime_sum(&self, path: PathName, parts: &[&[Scalar]]) -> G::Curve {
@@ -54,33 +39,15 @@ impl<G: Base> RunningSum<G> {
         // No lock is held while summing: rayon may run another proof on this thread meanwhile.
         if let Some(last) = self.start_for(path) {
             changes.iter_mut().zip(last.scalars.iter()).for_each(|(new, old)| *new -= old);
-            self.note_restless(&changes);
             sum = last.sum;
         }
-        if let Some(shifted) = self.shifted.get() {
-            sum += shifted.vartime_take(&mut changes);
-        }
         sum += self.bases.vartime_sum(&changes);
-        let mut last = self.last.lock();
-        last.retain(|last| last.path != path);
-        last.insert(0, Arc::new(Summed { path, scalars, sum }));
-        last.truncate(PATHS);
+        *self.last.lock() = Some(Arc::new(Summed { path, scalars, sum }));
         sum
     }
 
-    fn note_restless(&self, changes: &[Scalar]) {
-        if self.shifted.get().is_none() {
-            let is_large = |it: &Scalar| it.to_bytes_le()[8..] != [0; 24];
-            let mut restless = self.restless.lock();
-            restless.resize(changes.len(), false);
-            for (seen, change) in restless.iter_mut().zip(changes) {
-                *seen = *seen || is_large(change) && is_large(&-change);
-            }
-        }
-    }
-
     fn start_for(&self, path: PathName) -> Option<Arc<Summed<G>>> {
-        self.last.lock().iter().find(|last| last.path == path).cloned()
+        self.last.lock().clone().filter(|last| last.path == path)
     }
 }
 

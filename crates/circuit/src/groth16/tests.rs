@@ -36,42 +36,25 @@ fn the_statement_has_the_size_that_keys_assume() {
 }
 
 #[test]
-fn proofs_verify_on_every_engine_whether_prepared_or_not() {
+fn proofs_verify_on_every_engine() {
     for engine in Engine::available() {
         let prover = Prover::with_engine(ProvingKey::from_bytes(&KEY_BYTES).unwrap(), engine);
         for witness in [first_spend(), later_spend()] {
             assert!(verifies(&witness, prover.prove(&witness, digest()).unwrap()));
-            assert!(verifies(&witness, prover.prepare(&witness).unwrap().finish(digest())));
         }
-    }
-}
-
-#[test]
-fn proofs_verify_after_precomputing_whatever_had_changed_before() {
-    let (prover, later) = (Prover::new(KEYS.0.clone()), later_spend());
-    prover.precompute();
-    for _ in 0..2 {
-        prover.prepare(&later).unwrap();
-    }
-    prover.precompute();
-    for witness in [later, first_spend(), later_spend()] {
-        assert!(verifies(&witness, prover.prove(&witness, digest()).unwrap()));
-        assert!(verifies(&witness, prover.prepare(&witness).unwrap().finish(digest())));
     }
 }
 
 #[test]
 fn a_proof_holds_for_no_other_public_input() {
     let (prover, witness) = (Prover::new(KEYS.0.clone()), later_spend());
-    let direct = prover.prove(&witness, digest()).unwrap();
-    for (claim, proof) in [direct, prover.prepare(&witness).unwrap().finish(digest())] {
-        let inputs = public_inputs(&claim, witness.path.root(), digest());
-        assert!(VERIFIER.verify(&proof, &inputs).is_ok());
-        for changed in 0..inputs.len() {
-            let mut inputs = inputs;
-            inputs[changed] += Scalar::from(1);
-            assert!(VERIFIER.verify(&proof, &inputs).is_err(), "input {changed}");
-        }
+    let (claim, proof) = prover.prove(&witness, digest()).unwrap();
+    let inputs = public_inputs(&claim, witness.path.root(), digest());
+    assert!(VERIFIER.verify(&proof, &inputs).is_ok());
+    for changed in 0..inputs.len() {
+        let mut inputs = inputs;
+        inputs[changed] += Scalar::from(1);
+        assert!(VERIFIER.verify(&proof, &inputs).is_err(), "input {changed}");
     }
 }
 
@@ -81,7 +64,7 @@ fn proofs_made_at_once_from_shared_sums_are_valid_and_share_nothing() {
     let witnesses = [first_spend(), later_spend()];
     let prove = |at: usize| {
         let witness = &witnesses[at % 2];
-        let proved = prover.prepare(witness).unwrap().finish(digest());
+        let proved = prover.prove(witness, digest()).unwrap();
         assert!(verifies(witness, proved));
         proved
     };
@@ -128,18 +111,16 @@ fn a_wrong_witness_gets_an_error_that_names_the_cause() {
 fn a_bridge_proof_holds_under_its_own_key_and_inputs_alone() {
     let key = ProvingKey::from_bytes(&BRIDGE_KEYS.0.to_bytes()).unwrap();
     let (prover, verifier, witness) = (Prover::new(key), Verifier::new(&BRIDGE_KEYS.1), crossing());
-    let direct = prover.prove(&witness, digest()).unwrap();
-    for (claim, proof) in [direct, prover.prepare(&witness).unwrap().finish(digest())] {
-        let state = secret().open(witness.ticket, claim.salt, claim.state).unwrap();
-        assert_eq!((state.left, state.sent), (money(490), money(200)));
-        let inputs = public_inputs(&claim, witness.path.root(), digest());
-        assert!(verifier.verify(&proof, &inputs).is_ok());
-        assert!(!verifies(&witness, (claim, proof)), "it is no spend");
-        for changed in 0..inputs.len() {
-            let mut inputs = inputs;
-            inputs[changed] += Scalar::from(1);
-            assert!(verifier.verify(&proof, &inputs).is_err(), "input {changed}");
-        }
+    let (claim, proof) = prover.prove(&witness, digest()).unwrap();
+    let state = secret().open(witness.ticket, claim.salt, claim.state).unwrap();
+    assert_eq!((state.left, state.sent), (money(490), money(200)));
+    let inputs = public_inputs(&claim, witness.path.root(), digest());
+    assert!(verifier.verify(&proof, &inputs).is_ok());
+    assert!(!verifies(&witness, (claim, proof)), "it is no spend");
+    for changed in 0..inputs.len() {
+        let mut inputs = inputs;
+        inputs[changed] += Scalar::from(1);
+        assert!(verifier.verify(&proof, &inputs).is_err(), "input {changed}");
     }
 }
 
