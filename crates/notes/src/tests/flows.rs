@@ -1,5 +1,7 @@
 //! What honest wallets do.
 
+use std::collections::BTreeSet;
+
 use quietmeter_credit::State;
 use quietmeter_protocol::{Annex, Money, PayoutClaim, Record, Refund, RefundTicket};
 
@@ -80,6 +82,30 @@ fn one_split_opens_64_lanes_and_two_merge_by_a_hold() {
         world.pay(&user, &join, None, FEE).unwrap().next.amount(),
         money(37 * DOLLAR - 7 - 4 * FEE)
     );
+}
+
+/// With only the nonce's 16 bits, 1,000 of them would have some eight equal pairs.
+#[test]
+fn copies_that_make_the_same_half_of_a_merge_never_make_the_same_claim() {
+    let mut world = World::new(&LEAN);
+    let (user, note) = world.open(DOLLAR);
+    let plan = Plan { send: split(1, DOLLAR / 2), ..world.plan(&note, FEE) };
+    let Settled { next: target, mut lanes, .. } = world.pay(&user, &plan, None, FEE).unwrap();
+    let (source, rest) = (lanes.remove(0), DOLLAR / 2 - FEE);
+    let (to, lead) = (source.address().clone(), Lead::Nullifier(source.nullifier()));
+    let hold = Some(Send::Transfer { amount: Money::ZERO, to, lead });
+    let hold = Plan { send: hold, ..world.plan(&target, FEE) };
+    let held = world.pay(&user, &hold, None, FEE).unwrap().next;
+    let merge = Plan { send: transfer(held.address(), rest), ..world.plan(&source, FEE) };
+    for plan in [&hold, &merge] {
+        let salt = |_| world.draft(&user, plan, None).claim().salt;
+        assert_eq!(BTreeSet::from_iter((0..1000).map(salt)).len(), 1000);
+    }
+    let merged = world.pay(&user, &merge, None, FEE).unwrap();
+    assert_eq!((merged.next.amount(), merged.payout), (Money::ZERO, None));
+    let join = Plan { incoming: merged.transfer, ..world.plan(&held, FEE) };
+    let joined = world.pay(&user, &join, None, FEE).unwrap().next;
+    assert_eq!(joined.amount().nanos(), held.amount().nanos() + rest - FEE);
 }
 
 #[test]

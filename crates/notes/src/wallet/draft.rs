@@ -4,7 +4,7 @@ use curve25519_dalek::traits::MultiscalarMul;
 use quietmeter_circuit::ProveError;
 use quietmeter_curve::Engine;
 use quietmeter_protocol::notes::{COMMITMENT, DIGITS, Stream, Terms, Version, Word, nullifier};
-use quietmeter_protocol::{Claim, Element, Epoch, Home, NoteProof, Salt, Spend};
+use quietmeter_protocol::{Claim, Element, Epoch, Home, Money, NoteProof, Salt, Spend};
 use zeroize::Zeroizing;
 
 use super::account::{Contents, TicketKey, Written};
@@ -361,6 +361,9 @@ impl Draft {
 impl States {
     /// It draws the salt's nonce until the lane's state is a field element, as the store and the
     /// ledger take every state to be. One in eleven is not.
+    ///
+    /// Two copies of a wallet that made one and the same spend would each take it for its own. The nonce has only 16
+    /// bits, so each half of a merge, for which copies often race, has more chance elsewhere.
     fn draw(account: &Account, key: &TicketKey, plan: &Plan, seed: &Word) -> Self {
         let memo = plan.send.as_ref().map(|send| {
             let (sending, sent) = send.terms();
@@ -372,23 +375,33 @@ impl States {
             (sending, Memo { sent: sent.nanos(), to, lead: lead.to_bytes() }.to_bytes())
         });
         let (mut nonces, left) = (key.stream("salt", &[seed]), plan.left().to_le_bytes());
-        let fixed = plan.payout.as_ref().map_or(&left[..super::memo::AMOUNT_BYTES], |it| it);
+        let fixed: &[u8] = match (&plan.payout, &plan.send) {
+            (Some(payout), _) => payout,
+            // A reader also tries each salt as that of a spend which leaves nothing.
+            (_, Some(Send::Transfer { .. })) if plan.left() == 0 => &[],
+            _ => &left[..super::memo::AMOUNT_BYTES],
+        };
         loop {
             let mut salt: [u8; 8] = nonces.bytes();
             salt[..fixed.len()].copy_from_slice(fixed);
             let states =
-                Self::of(account, key, plan, Written { epoch: plan.scene.named, salt, memo });
+                Self::of(account, key, plan, Written { epoch: plan.scene.named, salt, memo }, seed);
             if Element::from_bytes(states.own).is_some() {
                 return states;
             }
         }
     }
 
-    fn of(account: &Account, key: &TicketKey, plan: &Plan, written: Written) -> Self {
+    fn of(account: &Account, key: &TicketKey, plan: &Plan, written: Written, seed: &Word) -> Self {
         let each = plan.send.as_ref().map_or(0, |it| it.terms().1.nanos());
         let mut contents = key.sent(&written, each.into());
         for sent in &mut contents {
             sent.home = match &plan.send {
+                // A hold sends nothing, so it is never shown, and no reader checks its key.
+                Some(Send::Transfer { amount: Money::ZERO, to, lead: Lead::Nullifier(_) }) => {
+                    *sent.key = key.stream("hold", &[seed]).scalar();
+                    to.home
+                }
                 Some(Send::Transfer { to, .. }) => {
                     sent.key.clone_from(&to.key);
                     to.home

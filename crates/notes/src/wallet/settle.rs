@@ -171,8 +171,10 @@ impl Account {
         let salt = pad.mask(salt.to_le_bytes());
         let memo = annex.sending().zip(annex.memo().map(|memo| pad.mask(*memo)));
         let written = Written { epoch, salt, memo };
-        // A payout's salt has other things in place of an amount. Only one reading gives the state.
-        let readings = [(number(&salt[..AMOUNT_BYTES]), None), (0, Some(take(&mut &salt[..])))];
+        // A payout, or a transfer that empties its lane, has other things in place of an amount. Only one reading
+        // gives the state.
+        let payout = memo.is_none().then(|| take(&mut &salt[..]));
+        let readings = [(number(&salt[..AMOUNT_BYTES]), None), (0, payout)];
         readings.into_iter().find_map(|(left, payout)| {
             let mut contents = key.left(&written, left.into(), annex.states());
             contents.home = homes.find(self, &point, &contents)?;
