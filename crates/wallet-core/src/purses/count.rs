@@ -1,7 +1,7 @@
 //! Counting what is left in other devices' purses, without spending from them (F15).
 //!
-//! It follows each lane from the purse's newest page. A transfer counts until its target is seen to be spent, so
-//! the sum is never too low, however the holder's spends fall between the look-ups.
+//! It follows each lane from the purse's newest page. Neither that page nor the look-ups show all lanes at one moment, so
+//! each merge must be seen from both ends, or its money would count twice or not at all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,10 +10,10 @@ use quietmeter_protocol::Epoch;
 
 use super::held::calls_per_page;
 use super::jobs::Task;
-use super::note::{Address, Tip};
+use super::note::{Address, Tip, lane_of};
 use super::pace::{Backoff, Progress};
 use super::pages::{Listed, Start};
-use super::{Ending, Goal, Note, Notes, PurseId, Purses, Tick};
+use super::{Ending, Goal, Mark, Note, Notes, PurseId, Purses, Tick, Transfer};
 
 /// Look-ups that are out at once.
 const LOOKS: usize = 64;
@@ -26,10 +26,19 @@ pub(super) struct Count {
     todo: Vec<Question>,
     out: usize,
     pause: Backoff,
-    /// What each ticket holds that is not known to be spent, and what was sent to it.
-    amounts: BTreeMap<TicketId, u64>,
+    /// The tickets that are not known to be spent, each with what it holds and how to ask about it.
+    tips: BTreeMap<TicketId, (u64, Question)>,
+    /// What was sent to those, or to tickets that have not been reached.
     transfers: BTreeMap<TicketId, u64>,
+    /// The source that each held ticket waits for.
+    holds: BTreeMap<TicketId, TicketId>,
     spent: BTreeSet<TicketId>,
+    /// The lanes that a closing has moved to the common purse, and that no known page lists yet.
+    returned: BTreeSet<TicketId>,
+    /// The sources whose money may have arrived.
+    emptied: BTreeSet<TicketId>,
+    /// The ends of merges that were missing when all tips were asked about again.
+    missed: BTreeSet<TicketId>,
     calls: u32,
     /// Some lane was not followed to its end.
     is_short: bool,
@@ -55,17 +64,69 @@ enum About {
     Source(TicketId),
 }
 
+impl Question {
+    fn new(about: About, address: Address, born: Epoch) -> Self {
+        Self { address, born, about, is_wide: false }
+    }
+}
+
 impl Count {
-    fn ask(&mut self, about: About, address: Address, born: Epoch) {
-        if !self.spent.contains(&address.ticket) && !self.amounts.contains_key(&address.ticket) {
-            self.todo.push(Question { address, born, about, is_wide: false });
-        }
+    fn knows(&self, ticket: TicketId) -> bool {
+        self.spent.contains(&ticket) || self.tips.contains_key(&ticket)
     }
 
     fn add(&mut self, &Note { ticket, nullifier, amount, born, .. }: &Note) {
-        self.ask(About::Lane, Address { ticket, nullifier }, born);
-        if !self.spent.contains(&ticket) {
-            self.amounts.insert(ticket, amount.nanos());
+        if !self.knows(ticket) {
+            let question = Question::new(About::Lane, Address { ticket, nullifier }, born);
+            self.tips.insert(ticket, (amount.nanos(), question));
+            self.todo.push(question);
+        }
+    }
+
+    fn hold(&mut self, held: TicketId, source: Address, born: Epoch) {
+        self.holds.insert(held, source.ticket);
+        if !self.knows(source.ticket) {
+            self.todo.push(Question::new(About::Source(held), source, born));
+        }
+    }
+
+    fn send(&mut self, transfer: Option<&Transfer>) {
+        let untaken = transfer.filter(|it| !self.spent.contains(&it.to));
+        self.transfers.extend(untaken.map(|it| (it.to, it.amount.nanos())));
+    }
+
+    /// Takes in the spend of a tip.
+    fn follow(&mut self, ticket: TicketId, notes: &Notes) {
+        // It would not send unless a later page had listed it, and only that page knows the rest.
+        if self.returned.contains(&lane_of(ticket)) && notes.lead.is_some() {
+            return self.is_short = true;
+        }
+        if self.tips.remove(&ticket).is_none() {
+            return;
+        }
+        self.spent.insert(ticket);
+        self.transfers.remove(&ticket);
+        self.calls += u32::from(notes.lead.is_none());
+        self.send(notes.merged());
+        notes.lanes.iter().chain([&notes.next]).for_each(|note| self.add(note));
+        if notes.mark() == Some(Mark::Common) {
+            self.returned.extend(notes.lanes.iter().map(|it| it.ticket));
+        }
+        notes.hold().inspect(|source| self.hold(notes.next.ticket, *source, notes.next.born));
+        self.emptied.extend(self.holds.remove(&ticket));
+    }
+
+    /// For when all questions are answered, and a merge has been seen from one end only. The other may have come about
+    /// since its lane was looked up, and then asking about all tips again reaches it. If not, it is older than the page.
+    /// Such a source counts nowhere. Such a target has left the purse, by a closing that could not follow its source.
+    fn join_merges(&mut self) {
+        let lanes = BTreeMap::from_iter(self.tips.keys().map(|it| (lane_of(*it), it.index())));
+        let is_lost = |to: &TicketId| lanes.get(&lane_of(*to)).is_none_or(|it| *it > to.index());
+        self.transfers.retain(|to, _| !(is_lost(to) && self.missed.contains(to)));
+        let (targets, before) = (self.transfers.keys().filter(|it| is_lost(it)), self.missed.len());
+        self.missed.extend(targets.chain(self.emptied.difference(&self.spent)));
+        if self.missed.len() > before {
+            self.todo.extend(self.tips.values().map(|it| it.1));
         }
     }
 
@@ -74,8 +135,7 @@ impl Count {
     }
 
     fn sum(&self) -> u64 {
-        let untaken = self.transfers.iter().filter(|it| !self.spent.contains(it.0));
-        untaken.chain(&self.amounts).map(|it| it.1).sum()
+        self.tips.values().map(|it| &it.0).chain(self.transfers.values()).sum()
     }
 }
 
@@ -89,16 +149,16 @@ impl Purses {
             (Start::Rest(_, tips), _) => tips,
             (_, Some(tips)) => tips,
             (&Start::Draw(address), None) => {
-                count.ask(About::Draw, address, listed.born);
+                count.todo.push(Question::new(About::Draw, address, listed.born));
                 &[]
             }
         };
         for tip in tips {
             tip.funds.note().inspect(|note| count.add(note));
-            count.transfers.extend(tip.incoming.as_ref().map(|it| (it.to, it.amount.nanos())));
+            count.send(tip.incoming.as_ref());
         }
         for tip in tips {
-            tip.hold.inspect(|source| count.ask(About::Source(tip.ticket()), *source, tip.born()));
+            tip.hold.inspect(|source| count.hold(tip.ticket(), *source, tip.born()));
         }
         self.others.counts.insert(purse, count);
     }
@@ -160,19 +220,13 @@ impl Purses {
         match answer {
             Ok(notes) => {
                 count.pause = Backoff::default();
-                let target = if let About::Source(it) = about { Some(it) } else { None };
-                let transfer = notes.merged().filter(|it| target.is_none_or(|to| it.to == to));
-                count.transfers.extend(transfer.map(|it| (it.to, it.amount.nanos())));
-                if target.is_none() {
-                    notes.lanes.iter().for_each(|note| count.add(note));
-                }
-                if about == About::Lane {
-                    count.amounts.remove(&ticket);
-                    count.spent.insert(ticket);
-                    count.calls += u32::from(notes.lead.is_none());
-                    count.add(&notes.next);
-                    let Note { ticket: held, born, .. } = notes.next;
-                    notes.hold().inspect(|source| count.ask(About::Source(held), *source, born));
+                match about {
+                    About::Lane => count.follow(ticket, &notes),
+                    About::Draw => notes.lanes.iter().for_each(|note| count.add(note)),
+                    About::Source(held) => {
+                        count.emptied.insert(ticket);
+                        count.send(notes.merged().filter(|it| it.to == held));
+                    }
                 }
             }
             Err(Ending::NotFound) if !is_wide && self.scene.epoch > born + 1 => {
@@ -189,10 +243,13 @@ impl Purses {
             }
         }
         // Its holder may be faster than the look-ups, or a provider may have denied a page (F5).
-        if count.calls > 2 * calls_per_page(count.amounts.len() as u32) && !count.todo.is_empty() {
+        if count.calls > 2 * calls_per_page(count.tips.len() as u32) && !count.todo.is_empty() {
             (count.todo, count.is_short) = (Vec::new(), true);
         }
-        let has_lanes = count.is_over() && !count.amounts.is_empty();
+        if count.is_over() && !count.is_short {
+            count.join_merges();
+        }
+        let has_lanes = count.is_over() && !count.tips.is_empty();
         if let Some(sum) = has_lanes.then(|| count.sum())
             && let Some(listed) = self.edit_common().listing.purses.get_mut(&purse)
         {

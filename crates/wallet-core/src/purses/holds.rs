@@ -185,7 +185,17 @@ impl Purses {
         if let Some(source) = lane.tip.hold.filter(|_| transfer.is_some()) {
             self.mind(Sign::Half(lane.place, source.nullifier, None));
         }
+        self.doubt_source_of(key);
         self.lanes.end_hold(key, transfer);
+    }
+
+    /// For when a held lane's source turns out to have been spent. Its lane may have been looked up just before, and its
+    /// money would then count at both ends.
+    pub(super) fn doubt_source_of(&mut self, key: Key) {
+        let Lane { place, ref tip, .. } = self.lanes[key];
+        if let Some(behind) = tip.hold.and_then(|it| self.lanes.leading_to(it.ticket, place)) {
+            self.doubt(behind);
+        }
     }
 
     /// A source is older than the hold that names it. So a pass over all of the purse's lanes that began

@@ -33,7 +33,7 @@ impl Sheet {
         if text.len() + annex.len() <= TEXT_BYTES { [text, annex].concat() } else { text }
     }
 
-    /// Version 1 if that fits, since release 0.4.0 reads no other.
+    /// Version 1 if that fits. An allowance's page always does, and its owner takes any other for an altered one (L6).
     fn pack(mut self) -> Vec<u8> {
         let later =
             Later { parts: self.listing.parts(), overflow: std::mem::take(&mut self.overflow) };

@@ -238,6 +238,7 @@ impl Purses {
     fn follow(&mut self, key: Key, notes: Notes, is_sure: bool, was_a_call: bool) {
         let (mark, tip, is_a_merge) = (notes.mark(), notes.tip(), notes.merged().is_some());
         self.mind(Sign::Spent(key, &notes));
+        self.doubt_source_of(key);
         let (lane, now) = (&self.lanes[key], self.now);
         let (place, spent, address) = (lane.place, lane.ticket(), lane.tip.address());
         let next = if self.lanes.find(tip.ticket()).is_some() {

@@ -85,38 +85,38 @@ fn two_devices_list_each_charge_once() {
     assert!(faults.is_empty(), "{} seeds: {:#?}", faults.len(), &faults[..faults.len().min(20)]);
 }
 
-/// The devices stop wherever they are, also between the halves of a merge.
-fn counts_too_much(seed: u64) -> bool {
+/// A new device counts. The others have stopped wherever they were, also between the halves of a merge, or they `go_on`.
+fn fault_in_a_count(seed: u64, go_on: bool) -> Option<String> {
     let mut world = storm(seed);
-    world.devices.iter_mut().for_each(|it| it.speed = 0);
+    world.devices.iter_mut().filter(|_| !go_on).for_each(|it| it.speed = 0);
     world.end_calls();
     world.start(4, Default::default(), None, (true, false));
+    let most = world.left();
     world.fund(4);
-    assert!(world.reach(4, Goal::Count));
+    assert!(world.reach(4, Goal::Count), "{seed}");
     let purses = &world.devices[4].purses;
     let totals = purses.totals();
-    purses.counted(Goal::Count) == totals.elsewhere
-        && !totals.is_torn
-        && totals.balance > world.left()
+    let is_exact = purses.counted(Goal::Count) == totals.elsewhere && !totals.is_torn;
+    // No page counts the dust of a purse that is still open.
+    let is_right =
+        totals.balance <= most && totals.balance + totals.dust + 200 * FEE >= world.left();
+    (is_exact && !is_right).then(|| format!("{seed}: {} of {}", totals.balance, world.left()))
 }
 
-/// Another closer has merged a hold's source into a lane that has left the purse.
+/// In the first four seeds, a rest has a lane that was merged into one which has left the purse. In the next two, a merge
+/// falls between the look-ups of its source and its target.
 #[test]
-fn a_count_takes_no_transfer_of_a_source_to_another_target() {
-    assert!(!counts_too_much(52) && !counts_too_much(512));
-}
-
-/// A known issue, in about one seed of 300: see `journal/bugs/one-fee-in-two-histories.md`.
-#[test]
-#[should_panic(expected = "an exact count is too high")]
-fn a_count_beside_devices_that_stopped_in_mid_closing_is_no_more_than_is_left() {
-    assert_eq!(seeds(5000).find(|it| counts_too_much(*it)), None, "an exact count is too high");
+fn a_count_that_calls_itself_exact_is_so() {
+    let all = [45, 52, 470, 512, 83, 177].into_par_iter().chain(seeds(10));
+    let faults = |seed| [false, true].map(|go_on| Some((go_on, fault_in_a_count(seed, go_on)?)));
+    let faults: Vec<_> = all.flat_map(faults).flatten().collect();
+    assert!(faults.is_empty(), "{} seeds: {:?}", faults.len(), &faults[..faults.len().min(40)]);
 }
 
 /// A known issue: see `journal/bugs/one-fee-in-two-histories.md`.
 #[test]
 #[should_panic(expected = "a fee is listed twice")]
-fn two_devices_that_draw_one_salt_for_the_same_merge_list_its_fee_once() {
+fn two_devices_that_draw_one_salt_for_the_same_cancel_list_its_fee_once() {
     let mut world = funded(20 * DOLLAR, false);
     world.pay(0, CENT);
     world.salts_collide = true;

@@ -68,7 +68,7 @@ pub struct World {
     /// Whether calls end as soon as they begin.
     pub calls_are_short: bool,
     pub keeps_old_heads: bool,
-    /// Whether equal spends of two devices get one salt, as real ones do once in 60,000 times.
+    /// Whether equal spends of two devices that send nothing get one salt, as real ones do once in 60,000 times.
     pub salts_collide: bool,
     pub looks: usize,
     /// What all devices would enter in a history.
@@ -586,7 +586,7 @@ impl World {
 
     pub fn claim(&mut self, draft: &Draft) -> Claim {
         let (ticket, mut salt) = (draft.funds.ticket(), self.number());
-        if self.salts_collide {
+        if self.salts_collide && draft.send.is_none() {
             let plan = blake3::hash(format!("{:?}", Draft { job: 0, ..draft.clone() }).as_bytes());
             salt = u64::from_le_bytes(*plan.as_bytes().first_chunk().unwrap());
         }
