@@ -10,7 +10,7 @@ A billing service of 30 lines, with the real ledger, anvil and the official faci
 | Trap | What happened | The rule now |
 |---|---|---|
 | Trusting `authorizationState` | A payer used the nonce on a transfer to himself, and got $5 for nothing | Only the `Transfer` that directly follows `AuthorizationUsed` in its receipt counts |
-| Two billing nodes with one payee | One payment funded two codes: $10 for $5 | A topology has one billing node, and that locks its data |
+| Two billing nodes with one payee | One payment funded two codes: $10 for $5 | [The ledger takes each payment once](bugs/two-billing-nodes-fund-twice.md). At first, only a lock and the topology guarded against this |
 | A repeated `/settle` | It reports a failure for a payment that succeeded | Its answer is only logged. The chain decides |
 
 ## The rule
