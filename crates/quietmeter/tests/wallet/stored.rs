@@ -26,8 +26,10 @@ const MOST_FEES: u64 = 500 * FEE;
 #[derive(Deserialize)]
 struct Recording {
     audit: BTreeMap<String, u128>,
-    wallets: BTreeMap<String, Facts>,
+    wallets: Wallets,
 }
+
+type Wallets = BTreeMap<String, Facts>;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -43,6 +45,8 @@ struct Facts {
     /// The amount that each payee was paid.
     redeemed: BTreeMap<String, u64>,
     repeat: Option<Repeat>,
+    /// One that it has claimed, and one that nobody has.
+    gifts: Vec<String>,
 }
 
 /// A call that ran and was charged, and whose proxy was killed before it could answer.
@@ -199,7 +203,7 @@ async fn assert_is_not_paid_twice(cli: &Cli, Repeat { proxy, body }: &Repeat) ->
 /// Every nano-dollar that the wallets held ends in a payout, in a note, or in a fee that the audit counts.
 async fn assert_all_credit_reaches_notes(
     name: &str,
-    first: impl AsyncFnOnce(&Revived) -> Result<()>,
+    first: impl AsyncFnOnce(&Revived, &Wallets) -> Result<()>,
 ) -> Result<()> {
     let (site, Recording { audit: recorded, wallets }) = Revived::start(name).await?;
     let (site, operator) = (&site, &site.cluster.operator);
@@ -234,7 +238,7 @@ async fn assert_all_credit_reaches_notes(
             assert_is_not_paid_twice(&site.cli(name), repeat).await?;
         }
     }
-    first(site).await?;
+    first(site, &wallets).await?;
     let empties = async |(name, facts): (&String, &Facts)| {
         site.empty(name, facts).await.with_context(|| name.clone())
     };
@@ -248,7 +252,7 @@ async fn assert_all_credit_reaches_notes(
 #[tokio::test(flavor = "multi_thread")]
 async fn all_credit_of_the_old_scheme_reaches_notes() -> Result<()> {
     // As when the store has forgotten the lane that led to a payout.
-    let only_its_slip_knows_a_reference = async |site: &Revived| {
+    let only_its_slip_knows_a_reference = async |site: &Revived, _: &Wallets| {
         let (cli, forgetful) = (site.cli("stale-backup"), site.cli("forgetful"));
         cli.run(&["renew"]).await?;
         damage::copy_all(&cli.0, &forgetful.0)?;
@@ -265,7 +269,7 @@ async fn all_credit_of_the_old_scheme_reaches_notes() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deployment_of_notes_opens_whole_with_its_homes_wallets_and_allowances() -> Result<()> {
-    let use_the_allowance = async |site: &Revived| {
+    let use_the_allowance = async |site: &Revived, _: &Wallets| {
         let (holder, second) = (site.cli("holder"), site.cli("second holder"));
         let file = holder.0.join("allowance-as-given");
         second.run(&["accept", file.to_str().context("an odd path")?]).await?;
@@ -276,4 +280,22 @@ async fn a_deployment_of_notes_opens_whole_with_its_homes_wallets_and_allowances
         site.cli("owner").run(&["take-back", "1"]).await.map(drop)
     };
     assert_all_credit_reaches_notes("notes", use_the_allowance).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deployment_that_is_crossing_in_parts_opens_whole_with_its_gifts_and_orders() -> Result<()>
+{
+    let repeat_each = async |site: &Revived, wallets: &Wallets| {
+        let (gifts, newcomer) = (&wallets["gifted"].gifts, site.cli("newcomer"));
+        newcomer.run(&["init", &site.cluster.urls(NodeRole::Gateway)[0], "--direct"]).await?;
+        assert_fails_with(newcomer.run(&["claim", &gifts[0]]).await, "has been claimed");
+        newcomer.run(&["claim", &gifts[1]]).await?;
+
+        let (owner, file) = (site.cli("merged"), site.scratch.path().join("allowance"));
+        let file = file.to_str().context("an odd path")?;
+        owner.run(&["allow", "1", "--order", "once", "--out", file]).await?;
+        ensure!(balance(&owner).await?["allowed"].as_u64() < Some(2 * DOLLAR), "it granted again");
+        owner.run(&["take-back", "1"]).await.map(drop)
+    };
+    assert_all_credit_reaches_notes("parts", repeat_each).await
 }
