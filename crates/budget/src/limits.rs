@@ -46,4 +46,7 @@ pub const TLS_UNSENT_BYTES: usize = 64 << 10;
 /// A rush begins after so many periods, in each of which a third of the calls were refused, and at least so many.
 pub const RUSH_PERIODS: u32 = 8;
 pub const RUSH_PERIOD: Duration = Duration::from_millis(250);
-pub const RUSH_REFUSALS: u32 = 24;
+/// The repeats of one wallet's few hundred calls stay below that, and are better served late.
+pub const RUSH_REFUSALS: u32 = 256;
+/// It lasts for as long as there are so many, since the repeats have then ended.
+pub const LASTING_REFUSALS: u32 = 24;

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
-use crate::limits::{RUSH_PERIOD, RUSH_PERIODS, RUSH_REFUSALS};
+use crate::limits::{LASTING_REFUSALS, RUSH_PERIOD, RUSH_PERIODS, RUSH_REFUSALS};
 
 #[derive(Default)]
 pub struct Rush {
@@ -38,9 +38,9 @@ impl Rush {
         let periods = (now - *began.get_or_insert(now)).div_duration_f64(RUSH_PERIOD) as u32;
         if periods > 0 {
             let (count, taken) = (std::mem::take(refused), self.taken.swap(0, Relaxed));
+            let least = if *score >= RUSH_PERIODS { LASTING_REFUSALS } else { RUSH_REFUSALS };
             // All refusals fell into the first of them.
-            let was_heavy =
-                u32::from(count >= RUSH_REFUSALS && 2 * count.saturating_mul(periods) > taken);
+            let was_heavy = u32::from(count >= least && 2 * count.saturating_mul(periods) > taken);
             *score = (*score + was_heavy).saturating_sub(periods - was_heavy).min(2 * RUSH_PERIODS);
             *began = Some(now);
         }
@@ -99,6 +99,12 @@ mod tests {
         let seconds = run(arrivals, true);
         assert!(seconds[10..].iter().all(|[.., failed]| *failed == 0), "{seconds:?}");
         assert!(seconds[16][1] > 0 && seconds[41][1] > 0);
+    }
+
+    #[test]
+    fn the_repeats_of_a_few_hundred_calls_at_a_stalled_server_are_no_rush() {
+        let (rush, start) = (Rush::default(), Instant::now());
+        assert!((0..20_000).all(|at| !rush.refused(start + Duration::from_millis(at))));
     }
 
     #[test]

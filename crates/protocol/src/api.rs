@@ -104,7 +104,7 @@ pub const GATEWAY_SILENT: u16 = 102;
 /// That of its refusal while it reaches no gateway at all.
 pub const NO_GATEWAY: &str = "the relay has no gateway for this call";
 /// Ends that of an `overloaded` refusal which should end its call, since repeats would only prolong the overload.
-pub const IN_A_RUSH: &str = "far more calls are arriving than can be served, so try again later";
+pub const IN_A_RUSH: &str = "far more calls are arriving than can be served";
 /// That of a gateway's refusal of a spend that must wait until its home answers or has closed.
 pub const HOME_SILENT: &str = "the ticket's home does not answer, or has only just closed";
 
