@@ -22,6 +22,7 @@ const ASKING_PAUSE: Duration = Duration::from_millis(250);
 #[derive(Serialize, Deserialize)]
 pub enum Note {
     /// It is about to be sent with this query, or to this path if it has none. Will its result come here?
+    /// A stream that has ended gives no answer, like one that its gateway has lost.
     Expect(u32, String),
     /// Answered once its result has left, or never will. Is its price due? It may be asked again.
     Await(u32),
@@ -29,6 +30,13 @@ pub enum Note {
     Cancel(u32),
     /// For a call of the newer transport, whose reply may not have begun. Answered once its wallet releases it (T9).
     Watch,
+}
+
+impl Note {
+    /// Asks only whether the stream is there, since no URL ends so.
+    pub fn probe() -> Self {
+        Self::Expect(0, "\0".into())
+    }
 }
 
 /// No caller can send a piece at that offset.
@@ -83,6 +91,7 @@ pub struct Awaited {
     /// Those whose price is not due, each with its gateway's open question. Any other call's is.
     calls: HashMap<u32, Option<Answer>>,
     has_had_calls: bool,
+    has_ended: bool,
     watchers: Vec<Answer>,
 }
 
@@ -100,6 +109,7 @@ impl Awaited {
             _ => return,
         };
         match note {
+            Ok(Note::Expect(..)) if self.has_ended => {}
             Ok(Note::Expect(id, ending)) => {
                 if self.calls.len() == Self::CALLS {
                     self.calls.retain(|_, by| by.as_ref().is_some_and(|it| !it.is_closed()));
@@ -146,14 +156,14 @@ impl Awaited {
 
     /// The server has ended the stream.
     pub fn fail(&mut self) {
-        self.endpoint = None;
+        (self.endpoint, self.has_ended) = (None, true);
         self.calls.values_mut().filter_map(Option::take).for_each(|it| _ = it.send(0));
     }
 
     /// The stream is over. Unless it has failed, its client has left. False if no gateway can ask about it.
     pub fn close(&mut self) -> bool {
         self.end_all();
-        self.endpoint = None;
+        (self.endpoint, self.has_ended) = (None, true);
         self.has_had_calls
     }
 }
@@ -181,5 +191,19 @@ mod tests {
         tell(&mut awaited, Note::Cancel(2));
         awaited.fail();
         assert_eq!(waiting.map(|mut it| it.try_recv()), [1, 1, 1, 0, 1].map(Ok));
+    }
+
+    #[test]
+    fn only_a_stream_that_has_not_ended_answers_a_new_call() {
+        for end in [Awaited::fail, |it: &mut Awaited| _ = it.close()] {
+            let mut awaited = Awaited { endpoint: Some(b"s=1".into()), ..Awaited::default() };
+            let ask = |awaited: &mut Awaited| {
+                [Note::Expect(1, "s=1".into()), Note::probe()]
+                    .map(|note| tell(awaited, note).try_recv().ok())
+            };
+            assert_eq!(ask(&mut awaited), [Some(1), Some(0)]);
+            end(&mut awaited);
+            assert_eq!(ask(&mut awaited), [None, None]);
+        }
     }
 }

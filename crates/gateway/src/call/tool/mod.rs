@@ -112,21 +112,26 @@ impl<C: Caller> Forward<'_, C> {
         // Only the server's own head can name a new session, and until then the server may ask for nothing.
         let calls = expected.calls.as_ref().filter(|it| stream.is_some() || !it.opens_a_session());
         let id = calls.and_then(|it| it.sole_id()).map(str::to_owned);
-        let Some(id) = id.filter(|_| self.caller.takes_trailers()) else {
-            return drop(Box::pin(self.begin(pool, request, expected, payment)).await);
-        };
+        let id = id.filter(|_| self.caller.takes_trailers());
         let has_a_price = payment.tariff.abandoned().amount > payment.tariff.failed().amount;
-        let mut awaited = stream.zip(id.parse().ok()).filter(|_| has_a_price);
-        if let Some((stream, id)) = awaited {
+        let mut awaited = stream.zip(id.as_ref().and_then(|it| it.parse().ok()));
+        let mut is_confirmed = false;
+        if let Some(stream) = stream.filter(|_| has_a_price) {
             let target = &request.head.target;
             let ending = &target[target.find('?').unwrap_or(0)..];
-            let Some(word) = stream.ask_once_linked(Note::Expect(id, ending.into())).await else {
-                let cause = "the gateway with this MCP session's stream is out of reach";
+            let note = awaited.map_or_else(Note::probe, |(_, id)| Note::Expect(id, ending.into()));
+            // Its server may not know yet that the stream has gone, and would run the call for nobody.
+            let Some(word) = stream.ask_once_linked(note).await.flatten() else {
+                let cause = "this MCP session's stream has ended or is out of reach, so the call was not made";
                 let refusal = Refusal::new(Code::BackendFailed, cause).worth_a_new_call();
                 return self.refuse(refusal, Event::Failed(Failure::Undelivered), payment).await;
             };
-            awaited.take_if(|_| word != Some(1));
+            is_confirmed = word == 1;
         }
+        awaited.take_if(|_| !is_confirmed);
+        let Some(id) = id else {
+            return drop(Box::pin(self.begin(pool, request, expected, payment)).await);
+        };
         let (keeper, orders) = mpsc::unbounded_channel();
         payment.keeper = Some(keeper);
         let Self { kept, caller, row, reads_on_until, .. } = self;
