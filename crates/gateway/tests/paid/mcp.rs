@@ -1,11 +1,20 @@
 //! What the gateway does for MCP beyond JSON-RPC. `tests/outside/mcp` has the real SDKs.
 
+use std::future::pending;
+
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
 use quietmeter_meter::dialect::mcp::{KEEPER, STREAM};
+use quietmeter_protocol::api::RESUME_PATH;
 use quietmeter_protocol::request_digest_with;
+use quietmeter_testkit::until;
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 
 use crate::client::{Call, Reply, read_until};
+use crate::parked::{dir_of, on_a_copy_of, parked_in};
+use crate::resumed::Turns;
 use crate::rig::*;
 use crate::script::*;
 
@@ -55,8 +64,30 @@ async fn a_silent_stream_of_news_is_settled_at_once_and_ends_when_the_gateway_st
     assert_eq!((reply.status, stage.rig.charge(&reply)), (200, BASE_FEE));
 }
 
-/// The status and the charge of a tool, or of a batch of one, that names this `stream`. Its server accepts anything.
-async fn tool_for(stage: &Stage, stream: &str, in_a_batch: bool) -> (u16, u64) {
+async fn read_past(reply: &mut http::Response<Incoming>, wanted: &str) {
+    let mut text = String::new();
+    while !text.contains(wanted) {
+        let piece = soon(reply.body_mut().frame()).await.unwrap().unwrap().into_data().unwrap();
+        text += str::from_utf8(&piece).unwrap();
+    }
+}
+
+/// Opens a session of the older transport. Gives the reply, the server's end of it, and its address.
+async fn older_stream(stage: &Stage, call: &Call) -> (http::Response<Incoming>, TcpStream, String) {
+    let (mut begun, socket) = tokio::join!(call.begin(&stage.gateway), async {
+        let mut socket = stage.request().await.0;
+        let start = format!("{STREAM_HEAD}event: endpoint\ndata: /mcp\n\n");
+        socket.write_all(start.as_bytes()).await.unwrap();
+        socket
+    });
+    read_past(&mut begun, "/mcp").await;
+    let address = begun.headers()[KEEPER].to_str().unwrap().to_owned();
+    (begun, socket, address)
+}
+
+/// The status and the charge of a tool, or of a batch of one, that names this `stream`. Its server accepts
+/// anything, and then does this `work`.
+async fn tool_for(stage: &Stage, stream: &str, in_a_batch: bool, work: impl Future) -> (u16, u64) {
     let Stage { rig, gateway, .. } = stage;
     let body = json!({"id": 1, "method": "tools/call", "params": {"name": "cheap"}});
     let call = Call::post("/mcp", if in_a_batch { json!([body]) } else { body });
@@ -68,7 +99,8 @@ async fn tool_for(stage: &Stage, stream: &str, in_a_batch: bool) -> (u16, u64) {
         let mut socket = stage.listener.accept().await.unwrap().0;
         read_request(&mut socket).await;
         socket.write_all(b"HTTP/1.1 202 Accepted\r\ncontent-length: 0\r\n\r\n").await.unwrap();
-        std::future::pending().await
+        work.await;
+        pending().await
     };
     let reply: Reply = tokio::select! {
         reply = call.to(gateway) => reply,
@@ -80,15 +112,8 @@ async fn tool_for(stage: &Stage, stream: &str, in_a_batch: bool) -> (u16, u64) {
 #[tokio::test]
 async fn a_tool_whose_stream_has_gone_is_refused_unpaid() {
     let stage = Stage::start(ROUTE).await;
-    let call = stage.rig.pay(Call::get("/mcp"));
-    let (begun, socket) = tokio::join!(call.begin(&stage.gateway), async {
-        let mut socket = stage.request().await.0;
-        let start = format!("{STREAM_HEAD}event: endpoint\ndata: /mcp\n\n");
-        socket.write_all(start.as_bytes()).await.unwrap();
-        socket
-    });
-    let stream = begun.headers()[KEEPER].to_str().unwrap().to_owned();
-    assert_eq!(tool_for(&stage, &stream, true).await, (202, BASE_FEE + 1_000_000));
+    let (begun, socket, stream) = older_stream(&stage, &stage.rig.pay(Call::get("/mcp"))).await;
+    assert_eq!(tool_for(&stage, &stream, true, async {}).await, (202, BASE_FEE + 1_000_000));
 
     // A gateway that has restarted knows its name, and none of its earlier streams.
     let forgotten = format!("{}-{:032x}", stream.split_once('-').unwrap().0, 1);
@@ -97,6 +122,26 @@ async fn a_tool_whose_stream_has_gone_is_refused_unpaid() {
     for (stream, in_a_batch) in
         [&forgotten, &stream].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
-        assert_eq!(tool_for(&stage, stream, in_a_batch).await, (502, 0), "{stream} {in_a_batch}");
+        assert_eq!(
+            tool_for(&stage, stream, in_a_batch, async {}).await,
+            (502, 0),
+            "{stream} {in_a_batch}"
+        );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_that_a_relay_may_have_taken_outlives_its_streams_gateway() {
+    let stage @ Stage { rig, gateway, .. } = &Stage::start(ROUTE).await;
+    let (call, mut turns) = Turns::of(rig, gateway, Call::get("/mcp"));
+    let (_open, mut socket, stream) = older_stream(stage, &call).await;
+    let result = event(r#"{"id":1,"result":"found"}"#);
+    let tool = tool_for(stage, &stream, false, socket.write_all(result.as_bytes())).await;
+    assert_eq!(tool, (202, BASE_FEE + 1_000_000));
+    let dir = dir_of(rig, gateway);
+    until("it is parked", async || parked_in(&dir).len() > 4096).await;
+    let later = on_a_copy_of(rig, &dir).await;
+    let mut resume = async || turns.next(RESUME_PATH, 0).begin(&later).await;
+    until("its disk has been read", async || resume().await.status() == 200).await;
+    read_past(&mut resume().await, &result).await;
 }

@@ -19,17 +19,17 @@ use crate::sealed::Link;
 
 static PIECE: [u8; 1 << 16] = [b'x'; 1 << 16];
 
-fn dir_of(rig: &Rig, gateway: &Node) -> PathBuf {
+pub fn dir_of(rig: &Rig, gateway: &Node) -> PathBuf {
     rig.files.path().join(name_of(gateway))
 }
 
-fn parked_in(dir: &Path) -> Vec<u8> {
+pub fn parked_in(dir: &Path) -> Vec<u8> {
     let files = std::fs::read_dir(dir.join("parked")).unwrap();
     files.flat_map(|it| std::fs::read(it.unwrap().path()).unwrap()).collect()
 }
 
 /// A gateway that has nothing but what `dir` holds now, as after a power cut. It has no backend.
-async fn on_a_copy_of(rig: &Rig, dir: &Path) -> Node {
+pub async fn on_a_copy_of(rig: &Rig, dir: &Path) -> Node {
     let copy = rig.files.path().join(format!("copy-{}", rand::random::<u64>()));
     std::fs::create_dir_all(copy.join("parked")).unwrap();
     for file in std::fs::read_dir(dir.join("parked")).unwrap().map(Result::unwrap) {
