@@ -179,6 +179,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [A newcomer's trial of the manual](newcomer.md). What a first deployment and the runbook stumbled on, and the words that were changed.
 - [A specification with a reason for each rule](specification.md). What shortened it, and why it is three times its aim.
 - [A specification for someone who has just arrived](rewriting-the-specification.md). Under half the words, with examples, and what went where.
+- [Is the code shorter?](counting-the-code.md) The count against 1e89b94a, and a search for dead code that found none.
 - [Four guides in place of 24 pages](guides.md). What shortened them, why they missed their aim, and the figures that left them.
 - [Rewriting the guides](rewriting-the-guides.md) as tasks, and what went where.
 - [Making the checks strict](stricter-checks.md). What chaos, the reconciliation and the outside checker no longer excuse.
