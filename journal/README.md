@@ -38,6 +38,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [A wallet in a web page](web-wallet.md). Relays without preflights, and the choices behind the page.
 - [The relay: spares, memory and threads](relay-under-strain.md). The nearest spare, true counts, and what a pause gains.
 - [The relay's sweep, and a relay under a rush](relay-sweep.md). One line for steady pieces, and why retries starved the links.
+- [A server says when repeats are of no use](rushes.md), so that a rush leaves no backlog.
 - [A relay's spare threads stand by](relay-threads.md). Taken out, since noisy runs only suggest a gain.
 - [What a sealed call costs a gateway](multiplexing.md). Many calls share one HTTP/2 connection and one write.
 - [An independent check of sealed calls](review-sealed-calls.md). The faults that a second reader found.
@@ -185,6 +186,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Making the checks strict](stricter-checks.md). What chaos, the reconciliation and the outside checker no longer excuse.
 - [Tests without their fixes](tests-without-fixes.md). Which tests were seen to fail once their fix was taken out.
 - [Does anything keep growing?](soak.md). Real processes through many lifetimes of credit.
+- [A load that reads most streams only now and then](dozing-load.md), and what a relay's cost still is.
 - [A lab that can offer a gateway's whole share](lab-at-full-rate.md). Idle relays, kept answers and flattering tokens.
 - [Getting the load tool out of its own figures](load-tool.md). Why the tool was late, and how that was removed.
 - [The baseline, and how load is measured](baseline.md). Waits count from when a call was due.

@@ -54,4 +54,4 @@ No idle machine with IFMA was to be had.
 ## What is left
 
 The load's readers cost 0.7 of what the relay does, for the same reason: one system call and a dozen cold allocations for each piece. No function is over 5% of them.
-Reading most streams only twice a second would halve that. It was not built, since their events could then not be timed.
+Reading most streams only twice a second would halve that. [That was built later](dozing-load.md), with a sample that is still timed.

@@ -58,6 +58,6 @@ A chat costs the relay [0.55 of what it did](lab-at-full-rate.md#against-1e89b94
 The goal was 90% of capacity at four times that, nothing cut, and normal service 3 s after the rush. The first two held in the last two rows, which are void and so only suggest it. **The third did not:** 12 s later, new calls still waited behind the rush's repeats.
 
 A wallet cannot trust a relay's refusal, so it offers the spend for 30 s. A rush of four times capacity so leaves about 60 times capacity in offers, and no refusal is cheap enough for that. Wallets would have to give up sooner, which changes when a call counts as not run.
-Slower retries alone would also slow the way round a lost home, which uses the same pauses. Neither was tried.
+Slower retries alone would also slow the way round a lost home, which uses the same pauses. [Wallets now give up](rushes.md) when a server tells them to.
 
 A list names at most 256 relays. At 2.3 ms a chat the target needs 216 of four threads that are two thirds full. Wallets of earlier releases refuse a longer list, so the limit stays.

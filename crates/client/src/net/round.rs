@@ -183,6 +183,8 @@ impl Round {
         let is_spared = self.relief.spares(detail.code, &detail.message);
         let is_over = self.relief.ends_the_round();
         self.untried.retain(|it| !(is_over || is_spared && it.address == by.address));
+        // The relays of one region share their gateways, and so their plight.
+        self.untried.make_contiguous().sort_by_key(|it| is_spared && it.region == by.region);
         self.verdict = Some(Error::Refused(detail));
     }
 
@@ -202,5 +204,34 @@ impl Round {
             true => Error::Unreachable(causes),
             false => Error::Distrusted(causes),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_client_core::options::Options;
+    use quietmeter_protocol::api::IN_A_RUSH;
+
+    use super::*;
+    use crate::net::route::Route;
+    use crate::net::way::Way;
+
+    #[test]
+    fn a_call_that_meets_a_rush_tries_one_relay_of_another_region() {
+        let relays = ["http://a", "http://b", "http://c", "http://d"];
+        let route = serde_json::json!({ "gateways": ["http://g"], "via": { "chosen": relays } });
+        let route: Route = serde_json::from_value(route).unwrap();
+        let urls = Way::new(&route, None, &Options::default()).unwrap().urls;
+        let mut hops = Vec::from_iter(urls.into_iter().flatten());
+        for (hop, region) in hops.iter_mut().zip(["west", "west", "east", "north"]) {
+            hop.region = Some(region.into());
+        }
+        let (mut round, mut tried) = (Round::new(hops), String::new());
+        while let Some(hop) = round.next() {
+            tried += &hop.address.url[7..];
+            let refusal = serde_json::json!({ "code": "overloaded", "message": IN_A_RUSH, "retryable": true });
+            round.missed(&hop, Miss::Refused(serde_json::from_value(refusal).unwrap(), None));
+        }
+        assert_eq!(tried, "ac");
     }
 }

@@ -24,6 +24,8 @@ pub struct Aim {
     pub is_repeat: bool,
     /// The relay that has just failed it.
     pub shuns: Option<usize>,
+    /// That one has told of a rush, so its whole region is shunned.
+    pub flees: bool,
 }
 
 /// Gateways are named by their position in `gateways`.
@@ -73,11 +75,16 @@ impl Balancer {
     }
 
     pub fn aim(&self, sector: Sector) -> Aim {
-        Aim { gateway: self.draw(sector), is_repeat: false, shuns: None }
+        Aim { gateway: self.draw(sector), is_repeat: false, shuns: None, flees: false }
     }
 
     pub fn aim_repeat(&self, first: Aim, sector: Sector) -> Aim {
-        Aim { gateway: self.other_than(first.gateway, sector), is_repeat: true, shuns: None }
+        Aim {
+            gateway: self.other_than(first.gateway, sector),
+            is_repeat: true,
+            shuns: None,
+            flees: false,
+        }
     }
 
     fn draw(&self, sector: Sector) -> usize {

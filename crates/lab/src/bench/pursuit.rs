@@ -92,7 +92,7 @@ impl Call<'_> {
                 }
             }
             self.worker.note("offered again");
-            *aim = self.another_way();
+            *aim = Aim { flees: round.relief.pause().is_some(), ..self.another_way() };
             outcome = self.send(*aim, spend, self.next_turn()).await?;
         }
         Ok(outcome)

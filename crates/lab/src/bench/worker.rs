@@ -305,7 +305,8 @@ impl Worker {
         let Shared { relays, balancer, workload, .. } = &*self.shared;
         let Some(relays) = relays else { return Message::Direct(aim.gateway, request).into() };
         let gateway = &balancer.gateways[aim.gateway].node;
-        let relay = relays.near(gateway, aim.shuns);
+        let far = aim.shuns.filter(|_| aim.flees).and_then(|rushed| relays.far_from(rushed));
+        let relay = far.unwrap_or_else(|| relays.near(gateway, aim.shuns));
         // The relay picks the gateway, so a skew has to name one of that gateway's sectors.
         let skewed = workload.gateway_skew.and_then(|_| relays.all[relay].sector_for(gateway));
         let is_detour = aim.is_repeat && skewed.is_none();

@@ -115,6 +115,13 @@ impl Relays {
             .unwrap_or(shunned.unwrap_or(0))
     }
 
+    /// Any that is ready, and not in the region of this `relay`.
+    pub fn far_from(&self, relay: usize) -> Option<usize> {
+        let region = &self.all[relay].node.region;
+        let is_far = |it: &Relay| it.node.region != *region && it.health.is_ready();
+        (0..self.all.len()).filter(|at| is_far(&self.all[*at])).choose(&mut rand::rng())
+    }
+
     pub fn seal(
         &self,
         request: &Request<Bytes>,

@@ -1,0 +1,47 @@
+# A server says when repeats are of no use
+
+## The problem
+
+After a rush of four times its capacity, a gateway or relay took [11 to 17 s](relay-sweep.md#what-is-left) to serve new calls promptly again. The goal was 3. The wait was the callers' backlog, and reading the wallet showed three causes:
+
+- **A refusal outside the seal counted as silence.** So the spend was offered for 30 s, a search for its answer opened new connections, and the app was told in the end that the call may have run.
+- **A sealed refusal** was offered for 15 s, or 48 s with a home, and then cancelled. That is one more spend for a gateway that has no room.
+- **A round of tries went through every relay, twice.** At the full size that is 432 offers of one spend.
+
+The lab's callers made two offers in a round and gave a sealed refusal up after 3 s, so they had flattered the wallet.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| New calls before repeats, and longer pauses | Relays do the first already. By count, five offers for each refused call make 15 times capacity in refusals, and a relay's refusal costs about a fifth of a short call |
+| Every refused call ends after 3 s | It meets the goal by construction, and fails the calls of a burst or a failover that a repeat would have served |
+| A longer `Retry-After` | Wallets of 1e89b94a would end the spend's offers, and prove again every 200 ms |
+| A budget of repeats in each wallet | Most wallets make a call in several seconds, so each would have to start with enough to cause the storm |
+| **The server says that it is in a rush** | Built. Only it can tell a burst from a lasting overload |
+
+A rush begins after 2 s in which a server has refused a third of its offers, and 1,024 a second. Repeats count, so a slight excess that piles up ends as a rush too, and the backlog is bounded. Its `overloaded` refusals then end with a fixed phrase, which earlier wallets ignore.
+The wallet tries one more relay, of another region if it knows one, and gives its app a 503. Any round ends after four refusals for overload.
+
+## Why the money is safe
+
+A relay's refusal proves nothing (R7). It used to have two effects, which are now apart. It no longer makes the wallet *wait*, since an honest relay has passed nothing on, and a hostile one could withhold the answer anyway. It still counts as *doubt*: a job that is later refunded in full may have run, and is not paid for again.
+
+The call ends in a state that existed already, for a cancel that fails (C13). The app may repeat it, and the ticket is decided before that repeat is paid for. The hostile relay of the wallet's model now also says that it is overloaded, with or without passing the spend on.
+
+The cancel is left out because it would take a paying call's place. Each such lane is still looked up and cancelled in the end, which would be a second rush 20 s later. So the lane rests for 33 to 300 s, at random, unless a call needs its money.
+**The lab does not make that tidying until its run is over,** nor the repeats of apps themselves, each of which costs a cancel. Both are load that its figures leave out.
+
+## Wrong guesses
+
+- **The floor was 96 refusals a second.** A model that tested one wallet on a starved machine tripped it with 300 calls at once, and 740 of 2,500 failed. Each waiting call makes up to four refusals a second. A full gateway passes 1,024 in any case, so the higher floor costs it nothing.
+- **The second try was any relay.** On many machines, a region whose cut had healed refused 4,571 chats in 10 s as a rush, while the others had room. Why it was short of room is not traced. We suspect its relays' links, which get only 64 calls between pings after a late pong.
+
+## Figures
+
+FIGURES
+
+## What is left
+
+**A relay with 3 to 7% of a core collapses.** In three runs it served 30 to 100 calls a second promptly. Offered four to six times as many, it served 14 to 42, late. After a further step it had cut 340 to 550 answers, and it had not recovered 6 s later. It refused almost nothing: it judges by 250 ms of CPU time without a pause, which took 4 to 8 s, and by a line of 512 connections.
+Callers heard nothing for 3 s and came back with handshakes, up to 19,000 connections. A rule by the wall clock would also refuse calls after each stall of a healthy relay, so none was built.
