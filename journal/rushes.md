@@ -35,7 +35,7 @@ The cancel is left out because it would take a paying call's place. Each such la
 ## Wrong guesses
 
 - **The floor was 96 refusals a second.** A model that tested one wallet on a starved machine tripped it with 300 calls at once, and 740 of 2,500 failed. Each waiting call makes up to four refusals a second. A full gateway passes 1,024 in any case, so the higher floor costs it nothing.
-- **The second try was any relay.** On many machines, a region whose cut had healed refused 4,571 chats in 10 s as a rush, while the others had room. Why it was short of room is not traced. We suspect its relays' links, which get only 64 calls between pings after a late pong.
+- **The second try was any relay.** On many machines, a region whose cut had healed refused 4,571 chats in 10 s as a rush, while the others had room. The likely cause was [a bug of its own](bugs/cut-line-looks-full.md), which failing at once had turned from a wait into errors.
 
 ## Figures
 

@@ -498,3 +498,4 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A proxy stopped at 977 open calls, with $802 unused](proxy-stalls-with-money-free.md)
 - [A gateway took calls before it had its links back](healed-gateway-lacks-links.md)
 - [Each long message on a socket waited 50 ms](long-messages-pause-on-sockets.md)
+- [A relay took a line that had been cut for a full one](cut-line-looks-full.md)

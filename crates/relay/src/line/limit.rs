@@ -10,6 +10,8 @@ const LEAST_OPEN_CALLS: f64 = 64.0;
 const NEAR_CAPACITY: std::ops::Range<f64> = 0.75..1.15;
 const SLOW_STEP: f64 = 0.002;
 const QUICK_STEP: f64 = 0.04;
+/// No full line carries so many times its capacity, however badly that was measured.
+const FAR_MORE: f64 = 4.0;
 /// It goes once the line has not been full, and no call refused, for this long.
 const LAPSES_AFTER: Duration = Duration::from_secs(10);
 
@@ -36,6 +38,11 @@ impl Limit {
             false => QUICK_STEP,
         };
         self.calls = self.calls.map(|calls| (calls * (1.0 + step)).max(LEAST_OPEN_CALLS));
+    }
+
+    /// A line that was cut looks like a full one with no capacity, until it carries something again.
+    pub fn is_disproved_by(&self, rate: f64) -> bool {
+        rate > FAR_MORE * self.capacity
     }
 
     pub fn has_lapsed(&self, now: Instant) -> bool {

@@ -89,6 +89,9 @@ impl Line {
         let excused = if now < self.excused.1 { self.excused.0 } else { 0 };
         let unexplained = laggards.saturating_sub(excused);
         let rate = carried as f64 / (now - self.began).as_secs_f64();
+        if self.limit.take_if(|it| it.is_disproved_by(rate)).is_some() {
+            self.spell = None;
+        }
         let spell = match unexplained >= self.quorum && unexplained * LAGGING_SHARE > looks {
             true => self.spell.get_or_insert(Spell { began: now, capacity: rate, emptied: None }),
             false => {
@@ -145,6 +148,23 @@ mod tests {
     fn a_full_line_is_given_about_what_it_carries() {
         let open = run(500, 0);
         assert!(open[100..].iter().all(|it| (300..650).contains(it)), "{open:?}");
+    }
+
+    #[test]
+    fn a_line_that_was_cut_has_room_as_soon_as_it_is_back() {
+        let mut now = Instant::now();
+        let (mut line, mut open) = (Line::new(LAGGING_ADDRESSES, now), 0);
+        for _ in 0..50 {
+            now += LOOK_GAP;
+            (0..1000).for_each(|_| _ = line.note(Look { lags: true, carried: 0 }, now));
+        }
+        // Its calls have ended meanwhile, and 50 new ones come between two looks.
+        for _ in 0..50 {
+            now += LOOK_GAP;
+            (0..50).for_each(|_| open += usize::from(line.admits(open, now)));
+            (0..open).for_each(|_| _ = line.note(Look { lags: false, carried: 1 }, now));
+        }
+        assert!(open > 2400, "{open} of 2,500");
     }
 
     #[test]
