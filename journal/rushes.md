@@ -28,6 +28,7 @@ The wallet tries one more relay, of another region if it knows one, and gives it
 A relay's refusal proves nothing (R7). It used to have two effects, which are now apart. It no longer makes the wallet *wait*, since an honest relay has passed nothing on, and a hostile one could withhold the answer anyway. It still counts as *doubt*: a job that is later refunded in full may have run, and is not paid for again.
 
 The call ends in a state that existed already, for a cancel that fails (C13). The app may repeat it, and the ticket is decided before that repeat is paid for. The hostile relay of the wallet's model now also says that it is overloaded, with or without passing the spend on.
+It catches each of three mistakes: taking that word for proof, letting the repeat of such a job be paid after a full refund, and reporting the call as not run.
 
 The cancel is left out because it would take a paying call's place. Each such lane is still looked up and cancelled in the end, which would be a second rush 20 s later. So the lane rests for 33 to 300 s, at random, unless a call needs its money.
 **The lab does not make that tidying until its run is over,** nor the repeats of apps themselves, each of which costs a cancel. Both are load that its figures leave out.
@@ -39,7 +40,20 @@ The cancel is left out because it would take a paying call's place. Each such la
 
 ## Figures
 
-FIGURES
+These are single runs on four busy cores of a shared Zen 5 with IFMA, with the first floor.
+
+| Case | Result |
+|---|---|
+| A gateway on a part of a core, which serves 74 chats a second, is offered 600 | It served 64, and cut none. p99 was under 0.1 s from the first second after the rush, in which 6 calls failed |
+| `starved-gateways-stay-slow-afterwards` | p99 was 0.1 s from 5 s after, where it had been 1.1 to 13 s. The load ran out of lanes |
+| `excess-chat-halves-what-is-served` | 94% of its capacity, at five times that |
+| `relay-with-full-line-takes-all-chat` | It held. Events were 2.7 s late, and no answer was lost |
+| `sealed-overload-collapses` | p99 was 1.0, 1.3 and 8.7 s. The last is over its limit, and is not traced |
+| `overloaded-gateway-is-slow-for-taken-calls` | Not judged, since the machine was too busy for its control |
+
+Only the first two and the full line have callers who retry. All five scripts stay open, since none has held with a wide margin in several runs.
+
+On six regions of real machines, [nothing collapsed](rehearsing-the-full-size.md) past the limit, or with a region cut off at peak.
 
 ## What is left
 
