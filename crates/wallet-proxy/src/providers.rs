@@ -200,3 +200,18 @@ impl Providers {
             .with_context(|| format!("cannot write {}", self.pins_path().display()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pins_of_version_1_are_read() -> anyhow::Result<()> {
+        let home = tempfile::tempdir()?;
+        let providers = Providers::at(home.path());
+        fs::create_dir(&providers.folder)?;
+        fs::write(providers.pins_path(), r#"{"version": 1, "models": {"sim": "acme"}}"#)?;
+        assert_eq!(providers.pins()?["sim"].to_string(), "acme");
+        Ok(())
+    }
+}

@@ -1,4 +1,6 @@
-//! A page that an earlier build filed, and that is too large to keep with a whole deployment in `tests/stored`.
+//! Pages that earlier builds filed, and that are too large to keep with a whole deployment in `tests/stored`.
+
+use std::collections::BTreeMap;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Money, Page};
@@ -25,4 +27,28 @@ fn a_common_page_of_version_2_keeps_every_deposit_and_gate() {
     assert_eq!((text[0], sheet.lineage, sheet.number, sheet.epoch), (2, 11, 40, 21));
     assert_eq!((sheet.listing.withdrawn, sheet.listing.dust), (250_000_000, 1500));
     assert!(sheet.listing.leaves == leaves && sheet.listing.gates == gates);
+}
+
+/// This release sealed it and its one overflow page, each under its name, in mid-crossing. Never write them again.
+const EXTENDED: &[u8] = include_bytes!("../../tests/fixtures/common-page-3");
+
+#[test]
+fn one_of_version_3_keeps_its_overflow_its_rooms_and_what_an_allowance_owes() {
+    let (keys, pages) = (PageKeys::new(&[7; 32]), postcard::from_bytes(EXTENDED));
+    let pages: BTreeMap<[u8; 32], Vec<u8>> = pages.unwrap();
+    let text = |id| keys.open(&id, &Page::new(pages[&keys.name(&id).0].clone()).unwrap()).unwrap();
+    let first = text(PageId::Common { lineage: 11, number: 40 });
+    let Ok(Text::Common(mut sheet)) = Text::read(&first) else { panic!("it is a common page") };
+    let [overflow] = sheet.overflow[..] else { panic!("it has one overflow page") };
+    sheet.take_in(overflow, Text::read(&text(overflow)).ok());
+
+    let leaves = sheet.listing.leaves.iter().map(|(ticket, amount)| (*ticket, amount.nanos()));
+    assert!(first[0] == 3 && leaves.eq((0..3000).map(deposit).zip(1_000_000_000..)));
+    let rooms = sheet.listing.rooms.iter().map(|it| it.1.as_ref().map(|note| note.amount.nanos()));
+    assert_eq!(Vec::from_iter(rooms), [Some(5_000_000), None]);
+    assert_eq!(sheet.listing.allowances.lagging(), [(1, 40, 77)]);
+}
+
+fn deposit(number: u64) -> TicketId {
+    TicketId::first(40, (1 << 47) + 7919 * number)
 }

@@ -97,9 +97,9 @@ fn fault_in_a_count(seed: u64, go_on: bool) -> Option<String> {
     let purses = &world.devices[4].purses;
     let totals = purses.totals();
     let is_exact = purses.counted(Goal::Count) == totals.elsewhere && !totals.is_torn;
-    // No page counts the dust of a purse that is still open.
-    let is_right =
-        totals.balance <= most && totals.balance + totals.dust + 200 * FEE >= world.left();
+    // Its holder may have dropped a lane that is too small to move.
+    let small = world.store.unspent.values().map(|it| it.0).filter(|it| *it <= 3 * FEE);
+    let is_right = (world.left() - small.sum::<u64>()..=most).contains(&totals.balance);
     (is_exact && !is_right).then(|| format!("{seed}: {} of {}", totals.balance, world.left()))
 }
 
