@@ -9,8 +9,6 @@ use crate::{Annex, DecodeError, Element, Epoch, Height, Home, Money, NoteProof, 
 /// A Groth16 proof as three uncompressed points: A in G1, B in G2, C in G1.
 pub const PROOF_BYTES: usize = 384;
 
-/// It has the same layout. Its wallets make and lose merges that no copy can follow (C12).
-const REFUSED_VERSION: u8 = 1;
 const SCHEME: &str = "Quietmeter";
 
 /// The part of a spend that the store keeps (S1). It omits the root and the request (P1).
@@ -135,9 +133,7 @@ impl Spend {
         if notes::Version::of(bytes).is_some() {
             return NoteProof::from_bytes(bytes).map(Self::from);
         }
-        let is_refused = bytes.first() == Some(&REFUSED_VERSION);
-        let version = if is_refused { REFUSED_VERSION } else { Self::VERSION };
-        let mut reader = Reader::open(bytes, version, Self::BYTES)?;
+        let mut reader = Reader::open(bytes, Self::VERSION, Self::BYTES)?;
         let height = reader.u64();
         let claim = Claim {
             epoch: reader.u32(),
@@ -149,8 +145,6 @@ impl Spend {
         };
         if claim.floor > claim.epoch {
             return Err(DecodeError::Range("floor"));
-        } else if is_refused {
-            return Err(DecodeError::OldWallet(claim.into()));
         }
         Ok(Self { height, claim, proof: Proof::Groth16(reader.bytes()) })
     }

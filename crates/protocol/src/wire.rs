@@ -16,9 +16,6 @@ pub enum DecodeError {
     Length { expected: usize, found: usize },
     #[error("it has format version {0}, which this release does not read")]
     Version(u8),
-    /// A spend of a version that is refused. The store may hold its claim from before.
-    #[error("this wallet is too old for the provider: upgrade quietmeter. Its credit is kept")]
-    OldWallet(Box<crate::Claim>),
     #[error("its {0} is out of range")]
     Range(&'static str),
     #[error("it does not start with `{0}`")]

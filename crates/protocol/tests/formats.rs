@@ -100,8 +100,7 @@ fn damaged_spends_name_their_cause() {
         Spend::from_bytes(&bytes).unwrap_err()
     };
     assert_eq!(changed(0, 5), DecodeError::Version(5));
-    let claim = Spend::from_bytes(&spend_bytes()).unwrap().claim;
-    assert_eq!(changed(0, 1), DecodeError::OldWallet(claim.into()));
+    assert_eq!(changed(0, 1), DecodeError::Version(1));
     assert_eq!(changed(13, 9), DecodeError::Range("floor"));
     assert_eq!(changed(96, 1), DecodeError::Range("reserve"));
     let short = Spend::from_bytes(&spend_bytes()[..480]);

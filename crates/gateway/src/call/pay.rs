@@ -13,7 +13,7 @@ use super::{Purpose, Unfit, admit};
 use crate::Gateway;
 use crate::exchange::{Caller, Refusal};
 use crate::http::RequestHead;
-use crate::load::holder::{Holder, Paying};
+use crate::load::holder::Paying;
 use crate::load::unjudged::InLine;
 
 /// What a request offers in payment.
@@ -22,22 +22,6 @@ pub struct Tender {
     pub purpose: Purpose,
     pub in_line: Option<InLine>,
     pub arrived: Instant,
-}
-
-/// The spend, if it can be read and is of today's version. An old wallet's may have been accepted
-/// before the upgrade, and its owner then needs the refund ticket.
-pub async fn current(
-    gateway: &Gateway,
-    spend: Result<Box<Spend>, DecodeError>,
-    holder: &Holder,
-) -> Result<Box<Spend>, Refusal> {
-    match spend {
-        Err(ref error @ DecodeError::OldWallet(ref claim)) => {
-            let refusal = Refusal::new(Code::InvalidSpend, error.to_string());
-            Err(Box::pin(gateway.refunds.unless_spent(claim, refusal, holder)).await)
-        }
-        spend => Ok(spend?),
-    }
 }
 
 /// Returns the quote that the call runs under, and its claim unless it is free.
@@ -79,10 +63,8 @@ pub async fn pay(
         (quote, None) => Err(Refusal::unpaid(quote).welcoming(gateway)),
         (quote, Some(spend)) => {
             let priced = (quote, &*std::mem::take(&mut head.quoted));
-            let paid = async {
-                let spend = current(gateway, spend, &holder).await?;
-                claim(gateway, spend, purpose, priced, digest, in_line, caller).await
-            };
+            let paid =
+                async { claim(gateway, spend?, purpose, priced, digest, in_line, caller).await };
             // A gateway that is in trouble itself must not hold that against its callers.
             let is_ours =
                 |it: &Refusal| matches!(it.code, Code::Overloaded | Code::ShardUnavailable);

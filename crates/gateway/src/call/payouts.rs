@@ -10,7 +10,6 @@ use quietmeter_store_client::LookUp;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use super::pay::current;
 use super::verify::Offer;
 use super::{Purpose, Unfit, admit};
 use crate::exchange::{Caller, JSON, NO_STORE, Refusal, ReplyHead, Request};
@@ -56,7 +55,7 @@ pub async fn answer(
         ("POST", Some(spend)) => {
             // It pays no fee, so a source that sends little else goes behind those who do.
             holder.source().wasted();
-            let spend = current(gateway, spend, holder).await?;
+            let spend = spend?;
             let (payee, digest) = read(gateway, request)?;
             let proved = Proved::check(gateway, spend, digest, holder).await?;
             serde_json::to_vec(&proved.pay(payee).await?)

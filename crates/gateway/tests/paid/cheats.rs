@@ -165,29 +165,6 @@ async fn a_root_that_has_left_the_window_still_yields_its_refunds() {
 }
 
 #[tokio::test]
-async fn an_old_wallet_is_told_to_upgrade_on_every_route_and_still_gets_its_refunds() {
-    let (rig, gateway) = after_groth16().await;
-    // The version is the first six bits and the next two.
-    let as_version_1 = |call: &Call| {
-        let mut header = call.value("authorization").as_bytes().to_vec();
-        let second = &mut header["Quietmeter A".len()];
-        *second = b"QRSTUVWXYZabcdef"[usize::from(*second - b'g')];
-        call.clone().with("authorization", str::from_utf8(&header).unwrap())
-    };
-    for target in ["/echo", BUILT_IN_PATH, "/quietmeter/v1/bridge", "/quietmeter/v1/payout"] {
-        let reply =
-            as_version_1(&rig.pay_in_generation_0(Call::post(target, ""))).to(&gateway).await;
-        assert_eq!(reply.refusal(), INVALID);
-        assert!(reply.body.contains("upgrade quietmeter"), "{target}: {reply:?}");
-    }
-    let call = rig.pay_in_generation_0(Call::post(BUILT_IN_PATH, ""));
-    assert_eq!(as_version_1(&call).to(&gateway).await.refusal(), INVALID);
-    let (first, old) = (call.to(&gateway).await, as_version_1(&call).to(&gateway).await);
-    assert_eq!((old.refusal(), old.ticket()), ("409 already_spent".into(), first.ticket()));
-    assert_eq!(first.status, 200);
-}
-
-#[tokio::test]
 async fn an_epoch_is_taken_for_two_epochs_and_old_floors_only_to_renew() {
     let mut rig = Rig::with_epoch(Duration::from_secs(1)).await;
     rig.head =

@@ -228,7 +228,7 @@ impl Client {
         text: Option<&str>,
         reading: Reading,
     ) -> Exchange {
-        let key = request.sealed.as_ref().map(|(sealed, _)| sealed.key);
+        let key = request.sealed.as_ref().map(|sealed| sealed.key);
         let (from, mut reply) = (self.history.now(), None);
         let sent =
             tokio::time::timeout(SILENCE, self.ways.send(request, reading, &mut reply)).await;

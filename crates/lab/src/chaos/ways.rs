@@ -4,14 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
-use http::header::AUTHORIZATION;
-use http::{HeaderValue, Request, StatusCode};
+use http::Request;
 use parking_lot::Mutex;
 use quietmeter_deploy::{Cluster, Node, NodeRole};
-use quietmeter_protocol::api::ErrorBody;
-use quietmeter_protocol::{Sector, Spend};
+use quietmeter_protocol::Sector;
 
 use crate::caller::{Connection, Reading, Relays, Reply, Route, Sealed, direct, sealed};
 
@@ -29,30 +26,13 @@ pub enum Way {
 pub struct Prepared {
     way: Way,
     request: Request<Bytes>,
-    /// With the sector that it shows its relay.
-    pub sealed: Option<(Sealed, Sector)>,
+    pub sealed: Option<Sealed>,
 }
 
 impl Prepared {
     pub fn direct(gateway: usize, request: Request<Bytes>) -> Self {
         Self { way: Way::Direct(gateway), request, sealed: None }
     }
-}
-
-/// The same spend in the other release's version, if `reply` refuses it for the one that it has.
-/// While gateways are being upgraded, each takes only its own.
-fn in_the_other_version(request: &Request<Bytes>, reply: &Reply) -> Option<HeaderValue> {
-    let body = (reply.status == StatusCode::BAD_REQUEST).then_some(&reply.body)?;
-    let message = serde_json::from_slice::<ErrorBody>(body).ok()?.error.message;
-    let version = match () {
-        () if message.contains("format version") => Spend::VERSION - 1,
-        () if message.contains("upgrade quietmeter") => Spend::VERSION,
-        () => return None,
-    };
-    let (scheme, text) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    let mut spend = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
-    spend[0] = version;
-    format!("{scheme} {}", BASE64_URL_SAFE_NO_PAD.encode(spend)).try_into().ok()
 }
 
 pub struct Ways {
@@ -107,7 +87,7 @@ impl Ways {
         let sealed = match way {
             Way::Direct(_) => None,
             Way::Sealed { relay, is_detour } => {
-                Some((self.sealing().seal(&request, relay, sector, is_detour), sector))
+                Some(self.sealing().seal(&request, relay, sector, is_detour))
             }
         };
         Prepared { way, request, sealed }
@@ -116,34 +96,21 @@ impl Ways {
     /// Whatever was read stays in `reply`, even if this fails or is dropped.
     pub async fn send(
         &self,
-        mut prepared: Prepared,
+        Prepared { way, request, sealed }: Prepared,
         reading: Reading,
         reply: &mut Option<Reply>,
     ) -> Result<()> {
-        loop {
-            let Prepared { way, mut request, sealed } = prepared;
-            let sector = sealed.as_ref().map(|(_, sector)| *sector);
-            if let Some((request, _)) = sealed {
-                let route = self.sealing().all[request.relay].route.at(self.distance);
-                let client = self.to_relay(request.relay, &route).await?;
-                sealed::exchange(&client, &route, request, reading, None, reply).await?;
-            } else if let Way::Direct(gateway) = way {
-                let (route, mut connection) =
-                    (&self.routes[gateway], self.to_gateway(gateway).await?);
-                direct::exchange(&mut connection, route, request.clone(), reading, None, reply)
-                    .await?;
-                let is_reusable = reply.as_ref().is_some_and(|reply| reply.is_whole);
-                self.idle[gateway].lock().extend(is_reusable.then_some(connection));
-            }
-            let other = reply.as_ref().and_then(|reply| in_the_other_version(&request, reply));
-            let Some(spend) = other else { return Ok(()) };
-            request.headers_mut().insert(AUTHORIZATION, spend);
-            *reply = None;
-            prepared = match sector {
-                Some(sector) => self.prepare(way, request, sector),
-                None => Prepared { way, request, sealed: None },
-            };
+        if let Some(request) = sealed {
+            let route = self.sealing().all[request.relay].route.at(self.distance);
+            let client = self.to_relay(request.relay, &route).await?;
+            sealed::exchange(&client, &route, request, reading, None, reply).await?;
+        } else if let Way::Direct(gateway) = way {
+            let (route, mut connection) = (&self.routes[gateway], self.to_gateway(gateway).await?);
+            direct::exchange(&mut connection, route, request, reading, None, reply).await?;
+            let is_reusable = reply.as_ref().is_some_and(|reply| reply.is_whole);
+            self.idle[gateway].lock().extend(is_reusable.then_some(connection));
         }
+        Ok(())
     }
 
     async fn to_gateway(&self, gateway: usize) -> Result<Connection> {
