@@ -24,7 +24,7 @@ Our first verdict was that more chance needs new formats. That was wrong for a m
 - The first half is a transfer of nothing, which is never shown, and no reader checks a transfer's key. So that key is now drawn. It goes into the lane's state, and so into the salt's pad.
 - The second half leaves nothing, and readers try every salt again as a payout's, which has no amount. So all of its eight bytes are now drawn.
 
-`copies_that_make_the_same_half_of_a_merge_never_make_the_same_claim` drafts each half 1,000 times. A split has always had a random lane.
+`copies_that_make_the_same_half_of_a_merge_never_make_the_same_claim` drafts each half 1,000 times. Before the fix, seven of the holds were repeats. A split has always had a random lane.
 
 **Open: a spend that sends nothing,** such as a cancel or a page. All of its state follows from its salt. A third reading of the salt would end that, but a device of the last release would call every such spend altered, and stop.
 That is worse than one base fee in two histories, each of which still adds up to the right balance. Expected failure: `two_devices_that_draw_one_salt_for_the_same_cancel_list_its_fee_once`.
@@ -66,7 +66,8 @@ So the count asks about all its tickets once more. A target that this pass does 
 A merge fell between two look-ups: its source was seen unspent, and then its target with the money in it. That was in the common purse, so plain `balance` had it too.
 Now, whenever a held ticket or its source turns out to be spent, the lane that leads to the source is looked up again. A count does the same, and no longer follows a returned lane beyond the page that it has read.
 
-`a_count_that_calls_itself_exact_is_so` has both kinds of run, and also fails if a count is too low.
+`a_count_that_calls_itself_exact_is_so` has both kinds of run, and also fails if a count is too low by more than the dust that the store holds. 1,200 seeds of each kind pass.
+A first bound allowed only for the dust that pages list, and 48 of 6,000 runs fell below it. It had missed what holders drop from open purses. Devices in that storm make no new calls during the count.
 
 **Cost.** One more look-up for a merge that was met from the wrong end, and one more for each lane of a purse with such a rest. No fee, and nothing for a call.
 
