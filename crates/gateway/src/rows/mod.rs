@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `row`, `tail`, `growth`, `packed` | One answer's rules and bytes, with no clock, lock or socket |
+//! | `row`, `tail`, `growth`, `packed`, `deed` | One answer's rules and bytes, with no clock, lock or socket |
 //! | `table` | All rows, their memory and their time |
 //! | `stowing` | How the bytes of rows that have arrived leave memory |
 //! | `resumable` | The call that writes a row |
@@ -14,11 +14,13 @@
 //! | `shortcut` | How a resumed stream's pieces pass the tasks at both ends of such a link |
 //! | `waybills` | What is heard of an answer after it has left |
 //! | `parking` | How rows that may not have arrived reach disks, and come back |
-//! | `bequest` | How rows outlive a gateway that stops |
+//! | `bequest`, `estate` | How rows outlive a gateway that stops |
 //! | `isolation` | Whether any answer can leave |
 //! | this one | The requests that resume and stop |
 
 mod bequest;
+mod deed;
+mod estate;
 mod growth;
 mod isolation;
 mod packed;
@@ -49,11 +51,12 @@ use quietmeter_transport::Credentials;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use deed::{End, Head};
 pub use parking::Parking;
 pub use peers::{KNOCK, Wish};
 use peers::{Peers, Question, Session};
 pub use resumable::{FirstLink, Receipt, Resumable};
-use row::{End, Head, Part, Stored};
+use row::{Part, Stored};
 use table::{Table, now};
 pub use waybills::{Leg, Waybills, Word};
 
@@ -163,7 +166,9 @@ impl Rows {
         for entry in due {
             let (parking, heir) = (self.parking.clone(), heir.clone());
             tokio::spawn(async move {
-                let is_parked = parking.park(&entry, End::Broken, heir).await;
+                let is_parked = parking
+                    .park(&entry, End::Broken, heir.map(|it| |record| it.park(record)))
+                    .await;
                 entry.change(|row| {
                     row.stored = if is_parked { Stored::Parked } else { Stored::Refused }
                 });
@@ -177,7 +182,9 @@ impl Rows {
         if entry.look(|row| row.is_worth_parking() && row.head().is_some()) {
             let end = if is_whole { End::Whole(Default::default()) } else { End::Broken };
             let (parking, heir) = (self.parking.clone(), self.peers.heir());
-            let parked = tokio::spawn(async move { parking.park(&entry, end, heir).await });
+            let parked = tokio::spawn(async move {
+                parking.park(&entry, end, heir.map(|it| |record| it.park(record))).await
+            });
             _ = timeout(limits::PARKING_TIME, parked).await;
         }
     }

@@ -11,7 +11,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use zeroize::Zeroizing;
 use zstd::bulk::{Compressor, decompress};
 
-use super::row::Head;
+use super::deed::Head;
 use super::tail::Tail;
 use super::wiped::Wiped;
 use crate::exchange::Trailers;

@@ -28,14 +28,14 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::bequest::{Bequest, Estate};
+use super::estate::{Bequest, Estate};
 use super::isolation::Isolation;
-use super::parking::{Name, Parcel, Parcels, Parking, Unread};
+use super::parking::{Parcel, Parcels, Parking, Unread};
 use super::row::{Handover, Part, Row};
 use super::shortcut::{Lent, Tap};
 use super::stowing;
 use super::table::{Entry, Table, now};
-use super::waybills::{Leg, Word};
+use super::waybills::{Leg, Name, Word};
 use crate::exchange::Caller;
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
@@ -507,7 +507,7 @@ impl Session {
     }
 
     /// Returns whether the other end has put a record on its disk.
-    pub(super) async fn park(&self, record: Bytes) -> bool {
+    pub(super) async fn park(self: Arc<Self>, record: Bytes) -> bool {
         let Some((sender, _)) = &self.wire else { return false };
         let send =
             |parcel| async { sender.send_when_ready(&Message::Parcel(parcel)).await.is_ok() };
@@ -549,7 +549,7 @@ impl Session {
     }
 
     /// False, with nothing sent, if the link's queue is full.
-    pub(super) fn try_answer(self: &Arc<Self>, number: u64, part: Part) -> bool {
+    fn try_answer(self: &Arc<Self>, number: u64, part: Part) -> bool {
         let message = Message::Answer(number, part);
         match &self.wire {
             Some((sender, _)) => sender.send(&message).is_ok(),
@@ -638,7 +638,9 @@ impl Session {
     fn serve(self: &Arc<Self>, number: u64, wish: Wish, resume: Resume) -> Option<Part> {
         let Resume { token, turn, offset, gateway } = resume;
         let window = Arc::new(Semaphore::new(limits::RESUMED_WINDOW_BYTES));
-        let tap = Tap { session: self.clone(), number, turn, window: window.clone() };
+        let session = self.clone();
+        let send = Box::new(move |part| session.try_answer(number, part));
+        let (tap, session) = (Tap { send, turn, window: window.clone() }, self.clone());
         let has_dropped = move |row: &Row| wish != Wish::Stop && row.has_dropped(turn, offset);
         let (found, table) = (self.table.find(token), self.table.clone());
         let parked = match &found {
@@ -653,13 +655,13 @@ impl Session {
         let task = match (parked, found) {
             (Ok(_), _) if self.table.is_cramped() => return Some(Part::Broken),
             (Ok(parked), _) => {
-                tokio::spawn(Self::act_on(parked.map_err(lacking), wish, offset, tap))
+                tokio::spawn(session.act_on(number, parked.map_err(lacking), wish, offset, tap))
             }
             (Err(why), None) => return Some(lacking(why)),
             (Err(_), Some(entry)) if entry.look(Row::place).is_some() => {
-                tokio::spawn(Self::act_on(async { Ok(entry) }, wish, offset, tap))
+                tokio::spawn(session.act_on(number, async { Ok(entry) }, wish, offset, tap))
             }
-            (Err(_), Some(entry)) => match Self::act(entry, wish, offset, tap) {
+            (Err(_), Some(entry)) => match session.act(number, entry, wish, offset, tap) {
                 Ok(work) => tokio::spawn(work),
                 Err(part) => return Some(part),
             },
@@ -671,28 +673,34 @@ impl Session {
 
     /// As [`Self::act`], for a row that may have to be read from the disk.
     async fn act_on(
+        self: Arc<Self>,
+        number: u64,
         read: impl Future<Output = Result<Arc<Entry>, Part>>,
         wish: Wish,
         offset: u64,
         tap: Tap,
     ) {
-        let (session, number) = (tap.session.clone(), tap.number);
         let fetch = async |it| stowing::fetch(it).await.ok_or(Part::Broken);
-        match read.and_then(fetch).await.and_then(|it| Self::act(it, wish, offset, tap)) {
+        match read
+            .and_then(fetch)
+            .await
+            .and_then(|it| self.clone().act(number, it, wish, offset, tap))
+        {
             Ok(work) => work.await,
-            Err(part) => session.answer(number, part).await,
+            Err(part) => self.answer(number, part).await,
         }
     }
 
     /// Stops a row or takes it, and returns the work of answering. An error is the whole answer.
     fn act(
+        self: Arc<Self>,
+        number: u64,
         entry: Arc<Entry>,
         wish: Wish,
         offset: u64,
         tap: Tap,
     ) -> Result<impl Future<Output = ()>, Part> {
-        let Tap { number, turn, .. } = tap;
-        let (session, tap) = (tap.session.clone(), Arc::new(tap));
+        let (session, turn, tap) = (self, tap.turn, Arc::new(tap));
         let taken = match wish {
             Wish::Stop => (entry.change(Row::close), None).1,
             _ => match entry.change(|row| row.ask(turn, offset, wish == Wish::Await, now())) {
@@ -709,15 +717,20 @@ impl Session {
             };
             session.answer(number, taken).await;
             let why = tokio::select! {
-                Err(why) = session.read_out(&entry, &tap) => why,
+                Err(why) = session.read_out(number, &entry, &tap) => why,
                 Err(why) = entry.read(turn, |_| None::<()>) => why,
             };
             session.answer(number, why).await
         })
     }
 
-    async fn read_out(self: &Arc<Self>, entry: &Entry, tap: &Arc<Tap>) -> Result<(), Part> {
-        let Tap { number, turn, ref window, .. } = **tap;
+    async fn read_out(
+        self: &Arc<Self>,
+        number: u64,
+        entry: &Entry,
+        tap: &Arc<Tap>,
+    ) -> Result<(), Part> {
+        let Tap { turn, ref window, .. } = **tap;
         let head = entry.read(turn, |row| row.head().cloned()).await?;
         self.answer(number, Part::Head(head)).await;
         loop {

@@ -12,7 +12,8 @@ use quietmeter_protocol::{RESUME_TIME, RefundTicket, Resume, STALL_TIME};
 use quietmeter_seal::Folded;
 
 use super::Rows;
-use super::row::{Handover, Head, Row};
+use super::deed::Head;
+use super::row::{Handover, Row};
 use super::table::{Entry, now};
 use super::waybills::{Leg, Word};
 use crate::exchange::{Caller, Ending, Outlet, ReplyHead, Trailers};

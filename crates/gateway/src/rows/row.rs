@@ -8,35 +8,19 @@ use quietmeter_protocol::{RESUME_TIME, RefundTicket, STALL_TIME};
 use quietmeter_seal::Folded;
 use serde::{Deserialize, Serialize};
 
-use super::bequest::Deed;
+use super::deed::{Deed, End, Head};
 use super::growth::Growth;
 use super::packed::{Lying, Packed, Place};
 use super::tail::Tail;
 use super::waybills::Word;
 use super::wiped::Wiped;
-use crate::exchange::{Ending, ReplyHead, Trailers};
+use crate::exchange::Trailers;
 use crate::http::Header;
 use crate::limits::{
     ASKING_PERIOD, BEQUEST_PERIOD, DOUBTED_ROOM_SHARE, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME,
     OWED_TAIL_BYTES, PACKED_ROW_BYTES, PACKED_TAIL_BYTES, PARKED_BYTES, RESUMED_PIECE_BYTES,
     RESUMED_WINDOW_BYTES, ROW_BYTES, SPARE_ROOM_SHARE, SPARE_ROW_WEIGHT,
 };
-
-/// The head of an answer, and what follows its body.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Head {
-    pub status: u16,
-    pub headers: Vec<Header>,
-    pub ticket: Option<Box<RefundTicket>>,
-    pub ending: Ending,
-}
-
-impl Head {
-    pub fn as_reply(&self) -> ReplyHead<'_> {
-        let ticket = self.ticket.as_deref().cloned();
-        ReplyHead { status: self.status, headers: &self.headers, ticket }
-    }
-}
 
 /// What a row says to a request with its token. `is_due` is false if it is free or was asked lately.
 #[derive(Serialize, Deserialize)]
@@ -99,12 +83,6 @@ pub enum Stored {
     Parked,
     /// None has taken it.
     Refused,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub enum End {
-    Whole(Box<Trailers>),
-    Broken,
 }
 
 /// All that outlives a connection.
@@ -448,7 +426,12 @@ impl Row {
 
     /// The same, whatever it is owed.
     pub fn cut(&mut self, allowance: usize) {
+        let start = self.tail.kept().start;
         self.tail.trim(allowance, self.sent);
+        assert!(
+            self.tail.kept().start <= self.sent.max(start),
+            "an unsent byte has no other copy (A2)"
+        );
     }
 
     /// Whether it has ended, and a link that has since gone was given all of its body.
@@ -575,6 +558,7 @@ impl Row {
         } else if is_newest && offset > kept.end {
             return Part::Beyond;
         } else if is_newest && (waits || self.head.is_some()) {
+            assert!((kept.start..=kept.end).contains(&offset), "the answer would have a hole");
             (self.link, self.sent, self.is_resumed) = (Link::Held(turn), offset, true);
             (self.word, self.is_overdue) = ((turn, Word::None), false);
             if self.handover == Handover::Asked {
@@ -617,6 +601,7 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+    use crate::exchange::Ending;
 
     const SECOND: Duration = Duration::from_secs(1);
 

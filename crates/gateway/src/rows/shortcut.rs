@@ -11,7 +11,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::Semaphore;
 
-use super::peers::Session;
 use super::row::Part;
 use crate::exchange::{Outlet, Sealing};
 use crate::limits::GATHERED_BYTES;
@@ -23,9 +22,8 @@ thread_local! {
 
 /// At the row's gateway: what the request that has the answer needs to be sent a piece.
 pub struct Tap {
-    pub session: Arc<Session>,
-    /// Of its question.
-    pub number: u64,
+    /// Answers its question. False, with nothing sent, if the link's queue is full.
+    pub send: Box<dyn Fn(Part) -> bool + Send + Sync>,
     pub turn: u32,
     /// The bytes that may still be sent.
     pub window: Arc<Semaphore>,
@@ -34,8 +32,7 @@ pub struct Tap {
 impl Tap {
     /// Sends all of a short piece at once, or none of it.
     pub fn offer(&self, piece: &[u8]) -> bool {
-        let send =
-            || self.session.try_answer(self.number, Part::Body(Bytes::copy_from_slice(piece)));
+        let send = || (self.send)(Part::Body(Bytes::copy_from_slice(piece)));
         piece.len() < GATHERED_BYTES
             && self
                 .window

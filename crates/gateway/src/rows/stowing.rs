@@ -69,7 +69,8 @@ mod tests {
     use super::*;
     use crate::exchange::{Ending, Trailers};
     use crate::limits::PACKED_ROW_BYTES;
-    use crate::rows::row::{End, Head, Part};
+    use crate::rows::deed::{End, Head};
+    use crate::rows::row::Part;
     use crate::rows::table::now;
     use crate::rows::{Leg, Word};
 
@@ -93,7 +94,7 @@ mod tests {
     }
 
     fn confirm(table: &Table, number: u8, turn: u32) {
-        let name = crate::rows::parking::Name::of(Token([number; 16]));
+        let name = crate::rows::waybills::Name::of(Token([number; 16]));
         table.hear(Leg { owner: GatewayName::of("a"), name, turn }, Word::Arrived);
     }
 

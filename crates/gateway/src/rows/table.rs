@@ -12,10 +12,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quietmeter_protocol::Token;
 
-use super::parking::Name;
 use super::row::{Part, Row, Stored};
 use super::shortcut::Tap;
-use super::waybills::{Leg, Word};
+use super::waybills::{Leg, Name, Word};
 use crate::limits::{
     CRAMPED_TAIL_BYTES, FREE_ROWS_SHARE, FREE_TAIL_BYTES, HANDOVER_TIME, ROW_SHARDS,
     SENT_BYTES_SHARE, TAIL_BYTES,
@@ -552,8 +551,9 @@ fn wait<T>(slot: &mut Option<Waker>, task: &Waker) -> Poll<T> {
 impl Drop for Entry {
     fn drop(&mut self) {
         let Shared { row, doubted, .. } = self.shared.get_mut();
-        self.room.used.fetch_sub(row.memory(), Relaxed);
-        self.room.doubted.fetch_sub(*doubted, Relaxed);
+        for (count, own) in [(&self.room.used, row.memory()), (&self.room.doubted, *doubted)] {
+            assert!(count.fetch_sub(own, Relaxed) >= own, "every change of a row is counted");
+        }
     }
 }
 
@@ -564,7 +564,7 @@ mod tests {
     use super::*;
     use crate::exchange::{Ending, Trailers};
     use crate::limits::{PACKED_ROW_BYTES, ROW_BYTES};
-    use crate::rows::row::Head;
+    use crate::rows::deed::Head;
 
     /// A row that has sent so many bytes, and has so many more to send. From 200 on it is free.
     fn row(table: &Table, number: u8, sent: usize, unsent: usize) -> Arc<Entry> {

@@ -1,13 +1,22 @@
 //! What is heard of an answer after it has left, and the waybills by which relays name answers (A9).
 
-use quietmeter_protocol::GatewayName;
 use quietmeter_protocol::waybill::Waybill;
+use quietmeter_protocol::{GatewayName, Token};
 use serde::{Deserialize, Serialize};
-
-use super::parking::Name;
 
 /// The start of a waybill is a keyed hash of what it says. The rest is that, encrypted under the hash.
 const CHECK_BYTES: usize = 16;
+
+/// What a row is known by wherever its token must not go. It opens nothing.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Name(pub [u8; 16]);
+
+impl Name {
+    pub fn of(token: Token) -> Self {
+        let hash = blake3::derive_key("quietmeter parked answer 1: name", &token.0);
+        Self(*hash.first_chunk().expect("a hash is longer"))
+    }
+}
 
 /// One answer on one link.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

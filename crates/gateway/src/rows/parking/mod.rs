@@ -14,15 +14,15 @@ use futures_util::future::OptionFuture;
 use metrics::counter;
 pub use parcel::{Parcel, Parcels};
 use quietmeter_protocol::{RESUME_TIME, Token};
-pub use record::Name;
 use shelf::Shelf;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::peers::Session;
-use super::row::{End, Row};
+use super::deed::End;
+use super::row::Row;
 use super::table::{Entry, now};
+use super::waybills::Name;
 use crate::limits::{LEAST_RECORD_BYTES, PARKED_READS, PARKING_MEMORY_SHARE, PARKING_ROOM_FACTOR};
 
 /// A gateway's parked answers, and those that it keeps for others.
@@ -59,8 +59,13 @@ impl Parking {
         }
     }
 
-    /// Parks a row, with this `end` if it has none yet. Returns whether any disk has it.
-    pub async fn park(&self, entry: &Entry, end: End, heir: Option<Arc<Session>>) -> bool {
+    /// Parks a row, with this `end` if it has none yet. `heir` takes its record to another disk. Returns whether any disk has it.
+    pub async fn park<F: Future<Output = bool>>(
+        &self,
+        entry: &Entry,
+        end: End,
+        heir: Option<impl FnOnce(Bytes) -> F>,
+    ) -> bool {
         let (mut is_here, mut is_there) = (false, false);
         let work = async {
             (self.shelf.is_started() || heir.is_some()).then_some(())?;
@@ -70,7 +75,7 @@ impl Parking {
             entry.pack_if_crowded();
             let record = spawn_blocking(move || record::seal(token, &deed, &body)).await.ok()?;
             let record = Bytes::from(record);
-            let there = OptionFuture::from(heir.as_ref().map(|it| it.park(record.clone())));
+            let there = OptionFuture::from(heir.map(|it| it(record.clone())));
             tokio::join!(async { is_here = self.shelf.put(record.clone()).await }, async {
                 is_there = there.await == Some(true)
             });

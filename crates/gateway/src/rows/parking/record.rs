@@ -8,11 +8,11 @@
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use quietmeter_protocol::Token;
-use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::limits::{LEAST_RECORD_BYTES, PARKED_BYTES, RECORD_STEP_BYTES};
-use crate::rows::bequest::Deed;
+use crate::rows::deed::Deed;
+use crate::rows::waybills::Name;
 use crate::rows::wiped::Wiped;
 
 /// What a record begins with, which is all that can be read of it without its token.
@@ -21,17 +21,6 @@ const CLEAR_BYTES: usize = LABEL_BYTES + 16;
 const TAG_BYTES: usize = 16;
 /// A head and what zstd adds take far less than a step.
 pub const MOST_BYTES: usize = PARKED_BYTES + RECORD_STEP_BYTES;
-
-/// What a row is known by wherever its token must not go. It opens nothing.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Name(pub [u8; 16]);
-
-impl Name {
-    pub fn of(token: Token) -> Self {
-        let hash = blake3::derive_key("quietmeter parked answer 1: name", &token.0);
-        Self(*hash.first_chunk().expect("a hash is longer"))
-    }
-}
 
 /// The name and the length of the record that begins with `bytes`, if one can.
 pub fn label(bytes: &[u8]) -> Option<(Name, usize)> {
@@ -98,7 +87,7 @@ pub mod tests {
     use crate::exchange::Ending;
     use crate::http::header;
     use crate::rows::Word;
-    use crate::rows::row::{End, Head};
+    use crate::rows::deed::{End, Head};
 
     pub fn record(token: u8, body: &[u8]) -> Vec<u8> {
         let headers = vec![header("content-type", "text/plain")];

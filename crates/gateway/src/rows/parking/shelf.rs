@@ -20,8 +20,9 @@ use parking_lot::Mutex;
 use quietmeter_protocol::STALL_TIME;
 use tokio::sync::oneshot;
 
-use super::record::{LABEL_BYTES, Name, label};
+use super::record::{LABEL_BYTES, label};
 use crate::limits::{PARKED_TIME, SEGMENT_BYTES, SEGMENTS_IN_A_QUOTA, TIDYING_PERIOD};
+use crate::rows::waybills::Name;
 
 const FORMAT: &[u8] = b"quietmeter parked answers 1\n";
 
@@ -352,7 +353,7 @@ mod tests {
         let ((shelf, mut writer), token) = (by_hand(dir.path(), 1 << 30), Token([1; 16]));
         writer.step(&[], Instant::now()).unwrap();
         let (deed, body) = open(token, shelf.places(Name::of(token))[0].read().unwrap()).unwrap();
-        let crate::rows::row::End::Whole(trailers) = deed.end else { panic!("it was whole") };
+        let crate::rows::deed::End::Whole(trailers) = deed.end else { panic!("it was whole") };
         assert!(deed.head.status == 200 && *body == b"kept" && (deed.start, deed.turn) == (0, 1));
         assert!(deed.ticket.is_some() && deed.ticket.as_deref() == trailers.ticket.as_ref());
     }
