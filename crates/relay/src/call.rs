@@ -8,6 +8,7 @@ use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use futures_util::future::FusedFuture;
 use futures_util::{FutureExt, poll};
@@ -254,19 +255,30 @@ impl Request {
         stream: &mut Stream,
         exchange: &mut impl Exchange,
     ) -> Result<(), Refusal> {
+        let (began, mut window) = (self.deadline - limits::UPLOAD_TIME, limits::CALLERS.window);
         loop {
             let sending = timeout_at(self.deadline, stream.send(&self.bytes, self.is_whole));
             let sent = unless_hung_up(exchange, sending).await?.map_err(|_| Refusal::LOST)?;
             if sent.is_err() || self.is_whole {
                 return Ok(());
             }
-            self.bytes = Vec::new();
+            let more = window_for(self.length, began.elapsed()).saturating_sub(window);
+            exchange.widen(more);
+            (self.bytes, window) = (Vec::new(), window + more);
             tokio::select! {
                 read = self.read_more(exchange) => read?,
                 _ = stream.closed() => return Ok(()),
             }
         }
     }
+}
+
+/// For an upload of which a gateway has `taken` so many bytes in this `time`. The usual one would hold it to
+/// 2.6 MB a second at a round trip of 70 ms.
+fn window_for(taken: usize, time: Duration) -> u32 {
+    let growth =
+        limits::UPLOAD_WINDOW_TIME.div_duration_f64(time).min(limits::UPLOAD_GROWTH as f64);
+    (taken as f64 * growth).min(limits::UPLOAD_WINDOW_BYTES as f64) as u32
 }
 
 /// The gateway may send more only as the caller takes what has come (R7).
@@ -315,5 +327,32 @@ async fn pass_back(
         if is_last {
             return Ok(());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many round trips of 70 ms so many bytes take on a line of this `rate`, and the window at their end.
+    fn upload(bytes: usize, rate: f64) -> (u32, u32) {
+        let (trip, mut window) = (Duration::from_millis(70), limits::CALLERS.window);
+        let (mut taken, mut trips) = (0, 0);
+        while taken < bytes {
+            taken += (window as usize).min((rate * trip.as_secs_f64()) as usize);
+            trips += 1;
+            if taken > limits::GATHERED_BYTES {
+                window = window.max(window_for(taken, trips * trip));
+            }
+        }
+        (trips, window)
+    }
+
+    #[test]
+    fn a_quick_line_takes_a_long_upload_in_few_round_trips_and_a_slow_one_keeps_its_window() {
+        assert_eq!(upload(1 << 20, 1e9).0, 3);
+        assert_eq!(upload(24 << 20, 1e9), (9, 4 << 20));
+        assert_eq!(upload(24 << 20, 5e5).1, limits::CALLERS.window);
+        assert_eq!(window_for(1 << 20, Duration::ZERO), 4 << 20);
     }
 }

@@ -10,6 +10,11 @@ pub const REQUEST_BYTES: usize = quietmeter_seal::sealed_limit(BODY_BYTES + HEAD
 /// A request up to this size is read whole before a gateway hears of it. Its pace and its pieces,
 /// which would tell callers apart, then end here.
 pub const GATHERED_BYTES: usize = 256 << 10;
+/// The window of a larger one grows to so many times what its gateway has taken, up to these bytes.
+pub const UPLOAD_GROWTH: usize = 4;
+pub const UPLOAD_WINDOW_BYTES: usize = 4 << 20;
+/// It is no more than has come in this time, so that other calls wait no longer behind it on a slow line.
+pub const UPLOAD_WINDOW_TIME: Duration = Duration::from_millis(500);
 /// What is read at once from a caller that speaks HTTP/1.1, and so its longest head.
 pub const READ_BYTES: usize = 64 << 10;
 

@@ -105,6 +105,10 @@ impl Exchange for Multiplexed {
         poll_fn(|cx| self.stream.poll_read(cx, body)).await.ok()
     }
 
+    fn widen(&mut self, bytes: u32) {
+        self.stream.widen(bytes);
+    }
+
     fn hint(&mut self, status: u16) {
         self.begin(status, &[]);
     }

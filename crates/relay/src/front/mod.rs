@@ -43,6 +43,9 @@ pub trait Exchange: Send {
     /// Appends what has arrived of the body. True if that was the last of it.
     fn read(&mut self, body: &mut Vec<u8>) -> impl Future<Output = Option<bool>> + Send;
 
+    /// Lets the caller send so many more `bytes` ahead, if this version of HTTP has a window.
+    fn widen(&mut self, _bytes: u32) {}
+
     fn hung_up(&mut self) -> impl Future<Output = ()> + Send;
 
     fn begin(&mut self, status: u16, headers: &[Header]);
