@@ -4,4 +4,4 @@
 
 **Cause.** The wallet pauses between short pieces, so that an app's messages share a request. It judged by what was left of the current message, and not by the piece that it had just sent. So the end of each message passed for a short one.
 
-**Fix.** Only a piece that was not full is followed by a pause. A session still sends one piece of 48 KiB for each round trip, which at 100 ms is seven times the rate of live audio.
+**Fix.** Only a piece that was not full is followed by a pause. A session still sends one piece of 48 KiB for each round trip, which at 70 ms is ten times the rate of live audio.
