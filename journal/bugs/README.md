@@ -499,3 +499,4 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A gateway took calls before it had its links back](healed-gateway-lacks-links.md)
 - [Each long message on a socket waited 50 ms](long-messages-pause-on-sockets.md)
 - [A relay took a line that had been cut for a full one](cut-line-looks-full.md)
+- [A purse full of open calls held up a rotation, and could fail to close for good](full-purse-never-closes.md)

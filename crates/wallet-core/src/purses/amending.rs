@@ -284,7 +284,15 @@ impl Purses {
             let lanes = self.lanes.sum(Place::Returning(*purse)).lanes
                 + rest.as_ref().map_or(0, Listed::lanes);
             let freed = purses.get(purse).map_or(0, Listed::lanes);
-            if bytes + lanes * limits::TIP_BYTES <= limits::SHEET_BYTES + freed * limits::TIP_BYTES
+            // An earlier build may have moved each lane of a full purse by itself. Those are merged once they are listed.
+            let most = match rest {
+                None if closed.is_empty() => {
+                    TEXT_BYTES.saturating_sub(80 * purses.len() + self.common.repair.bytes())
+                }
+                _ => 0,
+            };
+            if bytes + lanes * limits::TIP_BYTES
+                <= most.max(limits::SHEET_BYTES) + freed * limits::TIP_BYTES
             {
                 bytes += lanes * limits::TIP_BYTES;
                 closed.push((*purse, rest));

@@ -14,7 +14,7 @@ use super::pace::Progress;
 use super::pages::{Listed, Start};
 use super::repair::Sign;
 use super::search::Subject;
-use super::{Key, Mark, Notes, Purpose, PurseId, Purses};
+use super::{Key, Mark, Notes, Purpose, PurseId, Purses, limits};
 
 impl Purses {
     fn begin_closing(&mut self, purse: PurseId, basis: Option<u64>, stage: Stage) {
@@ -374,9 +374,34 @@ impl Purses {
         (Progress::Working, false)
     }
 
+    fn calls_in(&self, purse: PurseId) -> usize {
+        let lanes = self.lanes.at(Place::Held(purse)).chain(self.lanes.at(Place::Closing(purse)));
+        lanes.filter(|it| it.live.paying.is_some() || it.live.is_running).count()
+    }
+
+    /// Whether the next page has room for the lanes that calls have in a purse. Until then no closing frees any of it.
+    pub(super) fn can_list_rest(&self, purse: PurseId) -> bool {
+        let busy = self.calls_in(purse);
+        let listed = self.common.listing.purses.get(&purse).map_or(0, Listed::lanes);
+        let moved = self.lanes.sum(Place::Returning(purse)).lanes.max(1);
+        busy == 0
+            || self.sheet_bytes() + (busy + moved).saturating_sub(listed) * limits::TIP_BYTES
+                <= limits::SHEET_BYTES
+    }
+
     fn sweep(&mut self, purse: PurseId) -> (Progress, bool) {
         let place = Place::Closing(purse);
         self.merge_all(place, |_| true);
+        // Some of so many calls are always just ending, so a crossing takes the common purse's money first (F24).
+        let is_uncrossed =
+            |it: &Lane| !self.scene.is_current(it.born()) && it.value() > self.kept_in_common();
+        let calls = self.calls_in(purse);
+        let is_busy = calls > 0 && calls.max(self.lanes.paying()) > limits::THRONG / 2;
+        let gives_way = is_busy && self.lanes.at(Place::Common).any(is_uncrossed);
+        // Each move would need room on the page too, until none could list them all.
+        if (gives_way || !self.can_list_rest(purse)) && !planted!(self, MovesEachLaneAlone) {
+            return (Progress::Blocked, false);
+        }
         let lanes = || self.lanes.at(place).chain(self.unchecked_returns(purse));
         if lanes().any(|it| self.progress_of(it) == Progress::Working && !self.is_stuck(it)) {
             return (Progress::Working, false);

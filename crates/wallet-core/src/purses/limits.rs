@@ -85,6 +85,8 @@ pub const HOME_REST: Duration = Duration::from_secs(10);
 pub const NEAR_LANES: usize = 16;
 /// A device with so many lanes opens no small ones ahead of calls.
 pub const MANY_LANES: usize = 48;
+/// Beyond so many open calls, lanes and purses are sized for the thousands more that may follow (F3).
+pub const THRONG: usize = 64;
 /// How long a device that stays holds up its calls for its first look-ups.
 pub const WITNESS_TIME: Duration = Duration::from_secs(2);
 /// The lanes that a device keeps of those that it has given up, and the broken merges that a page lists.

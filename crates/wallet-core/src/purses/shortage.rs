@@ -266,14 +266,6 @@ impl Purses {
         self.scene.cost(1) + self.scene.merge_cost()
     }
 
-    /// Whether a page could list the lanes that its calls have. Otherwise closing it would free nothing before they end.
-    fn has_room_for_its_rest(&self, purse: PurseId) -> bool {
-        let busy = self.lanes.at(Place::Held(purse)).filter(|it| it.live.paying.is_some()).count();
-        let unlisted = self.closings.iter().filter(|it| it.1.basis.is_none());
-        let before: usize = unlisted.map(|it| self.lanes.sum(Place::Closing(*it.0)).lanes).sum();
-        busy == 0 || self.sheet_bytes() + (before + busy) * limits::TIP_BYTES < limits::SHEET_BYTES
-    }
-
     fn means(&self) -> Means {
         let common = self.stock(Place::Common);
         let mut means = Means { common: common.soon, later: common.later, ..Means::default() };
@@ -284,7 +276,7 @@ impl Purses {
         }
         for purse in self.held.keys() {
             let Stock { soon, later } = self.stock(Place::Held(*purse));
-            match self.has_room_for_its_rest(*purse) {
+            match self.can_list_rest(*purse) {
                 true => means.own.push((soon.saturating_sub(self.toll()), *purse)),
                 false => means.later += soon,
             }

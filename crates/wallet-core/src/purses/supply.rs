@@ -13,8 +13,6 @@ use crate::money::round_reserves;
 const LOCKED_SHARE: u64 = 2;
 /// One call takes at most this fraction of the slack, so that lanes shrink by degrees.
 const SLACK_SHARE: u64 = 4;
-/// Beyond so many open calls, lanes and purses are sized for the thousands more that may follow (F3).
-const THRONG: usize = 64;
 /// The reserves that a draw takes after a purse that was soon used up.
 const WORN_RESERVES: u64 = 256;
 
@@ -125,9 +123,9 @@ impl Purses {
         (self.at_hand() / LOCKED_SHARE).saturating_sub(self.lanes.locked_in_vain())
     }
 
-    /// The calls that are open beyond [`THRONG`].
+    /// The calls that are open beyond [`limits::THRONG`].
     fn throng(&self) -> usize {
-        self.lanes.paying().saturating_sub(THRONG)
+        self.lanes.paying().saturating_sub(limits::THRONG)
     }
 
     /// The most of the `slack` that one more call may lock. A fixed share would leave none after a hundred calls.
@@ -348,7 +346,7 @@ impl Purses {
     /// A purse has only so many lanes, so what it holds beyond their reserves can serve no further call. Each one that a
     /// throng draws is smaller than the last, down to what fills its lanes.
     fn most_to_draw(&self, need: u64) -> u64 {
-        if self.lanes.paying() + self.calls.waiting() <= THRONG / 2 {
+        if self.lanes.paying() + self.calls.waiting() <= limits::THRONG / 2 {
             return u64::MAX;
         }
         let share = self.lanes.sum(Place::Common).value / (4 * self.held.len().max(1) as u64);

@@ -54,16 +54,17 @@ impl Proxy {
         self.open.len()
     }
 
+    fn end_one(&mut self) {
+        let call = self.open.swap_remove(self.world.random.random_range(0..self.open.len()));
+        self.world.end_call(call.ticket.unwrap());
+        self.world.resume([call]);
+    }
+
     /// The built-in calls that it takes to replace so many calls, as they end by chance.
     fn built_ins_for(&mut self, calls: usize) -> u64 {
         self.world.store.spends.clear();
         for _ in 0..calls / 20 {
-            for _ in 0..20.min(self.open.len()) {
-                let call =
-                    self.open.swap_remove(self.world.random.random_range(0..self.open.len()));
-                self.world.end_call(call.ticket.unwrap());
-                self.world.resume([call]);
-            }
+            (0..20.min(self.open.len())).for_each(|_| self.end_one());
             self.round(20);
         }
         self.world.store.spends.values().sum::<u64>() - self.world.spends(Purpose::Call)
@@ -106,4 +107,41 @@ fn calls_that_the_money_does_not_reach_wait_and_close_few_busy_purses() {
     let mut proxy = Proxy::new(1000, true);
     assert!((3300..6000).contains(&proxy.opens(6000, 200)));
     assert!(proxy.world.spends(Purpose::Return) <= 4, "{:?}", proxy.world.store.spends);
+}
+
+#[test]
+fn a_throng_of_calls_holds_up_no_new_one_after_a_switch() {
+    for (calls, ends_meanwhile) in [(600, false), (100, true), (300, true), (1500, true)] {
+        let mut proxy = Proxy::new(3000, false);
+        proxy.opens(calls, 8);
+        proxy.world.switch_beside_calls();
+        proxy.round(1);
+        let wait = (0..60).position(|_| {
+            ends_meanwhile.then(|| proxy.end_one());
+            proxy.round(0);
+            proxy.world.devices[0].purses.waiting() == 0
+        });
+        println!("{calls} calls: {wait:?} round trips");
+        assert!(wait.is_some(), "{calls}");
+    }
+}
+
+#[test]
+fn a_full_purse_whose_calls_end_one_by_one_is_closed_in_the_end() {
+    // The mistake leaves what an earlier build may have stored.
+    for mistake in [None, Some(super::Mistake::MovesEachLaneAlone)] {
+        let mut proxy = Proxy::new(3000, false);
+        proxy.world.devices[0].purses.mistake = mistake;
+        proxy.opens(400, 200);
+        proxy.world.switch_beside_calls();
+        proxy.world.poll(0);
+        while !proxy.open.is_empty() {
+            (0..8).for_each(|_| proxy.round(0));
+            proxy.end_one();
+        }
+        let mut world = proxy.world;
+        world.finish();
+        assert!(world.reach(0, Goal::Upkeep) && !world.devices[0].purses.has_old_money());
+        assert!(world.restore() + CENT > world.left());
+    }
 }

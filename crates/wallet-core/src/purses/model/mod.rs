@@ -47,6 +47,7 @@ pub enum Mistake {
     GivesAllAHome,
     HoldsForASourceWithAHome,
     KeepsToAFailedHome,
+    MovesEachLaneAlone,
     PaysOutBeforeThePage,
     ReadsARestsOldPages,
     ReusesALookedUpTicket,
