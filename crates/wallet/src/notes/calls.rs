@@ -16,9 +16,13 @@ use crate::limits;
 use crate::pay::deliver::IfRunning;
 use crate::pay::money::{Decided, Signed};
 use crate::platform::timeout;
+use crate::wallet::Wallet;
 
 /// A lane that is one call's until this is dropped.
-pub(crate) struct Booking {
+pub(crate) struct Held {
+    pub reserve: Money,
+    /// The base fee when it was chosen.
+    pub fee: Money,
     /// The draft that came with the lane, until it is proved.
     first: Option<(Job, Box<Draft>)>,
     last: Weak<Job>,
@@ -27,7 +31,7 @@ pub(crate) struct Booking {
 
 /// What the purses have for a call.
 pub(crate) enum Offer {
-    Lane(Booking, Money),
+    Lane(Held),
     Short,
     /// The day's cap leaves no room, with what other processes have reserved.
     OverCap,
@@ -35,7 +39,7 @@ pub(crate) enum Offer {
 
 impl Device {
     /// Waits for as long as other calls or the purses' own work may bring a lane.
-    pub async fn book(&self, demand: Demand) -> Result<Offer> {
+    pub async fn book(&self, demand: Demand, fee: Money) -> Result<Offer> {
         if self.peek(|inner| inner.purses.waiting()) >= limits::QUEUE {
             return Err(Error::QueueFull);
         }
@@ -50,13 +54,7 @@ impl Device {
             }
         };
         match told {
-            Told::Pay(job, draft) => {
-                let reserve = draft.reserve;
-                Ok(Offer::Lane(
-                    Booking { first: Some((job, draft)), last: Weak::new(), asker },
-                    reserve,
-                ))
-            }
+            Told::Pay(job, draft) => Ok(Offer::Lane(Held::new(asker, job, draft, fee))),
             Told::Unpaid(Unpaid::Short) => Ok(Offer::Short),
             Told::Unpaid(Unpaid::OverCap) => Ok(Offer::OverCap),
             Told::Unpaid(Unpaid::Withheld) => Err(Error::Input(
@@ -78,22 +76,26 @@ impl Device {
         }
         news
     }
-
-    /// The lane of an earlier call's `ticket`, to close it. `None` while something else has it.
-    pub async fn book_ticket(&self, ticket: TicketId) -> Result<Option<Booking>> {
-        let asker = self.asker();
-        match self.act(|inner, now| inner.purses.close_ticket(asker.id, ticket, now)) {
-            Closing::Draft(draft) => {
-                let first = Some((Job::new(self, draft.job), draft));
-                Ok(Some(Booking { first, last: Weak::new(), asker }))
-            }
-            Closing::Busy => Ok(None),
-            Closing::Gone => self.adopt_free_slots().await.map(|()| None),
-        }
-    }
 }
 
-impl Booking {
+impl Held {
+    fn new(asker: Asker, job: Job, draft: Box<Draft>, fee: Money) -> Self {
+        Self { reserve: draft.reserve, fee, first: Some((job, draft)), last: Weak::new(), asker }
+    }
+
+    /// The lane of an earlier call's `ticket`, to close it. `None` while something else has it.
+    pub async fn of_ticket(wallet: &Wallet, ticket: TicketId) -> Result<Option<Self>> {
+        let (device, prices) = Device::up_to_date(wallet).await?;
+        let asker = device.asker();
+        match device.act(|inner, now| inner.purses.close_ticket(asker.id, ticket, now)) {
+            Closing::Draft(draft) => {
+                Ok(Some(Self::new(asker, Job::new(&device, draft.job), draft, prices.base_fee())))
+            }
+            Closing::Busy => Ok(None),
+            Closing::Gone => device.adopt_free_slots().await.map(|()| None),
+        }
+    }
+
     /// `None` if the lane can no longer pay for the call.
     pub async fn prove<'a>(&mut self, request: &'a Request) -> Result<Option<Signed<'a>>> {
         let is_first = self.first.is_some();
@@ -127,7 +129,7 @@ impl Booking {
         Ok(next)
     }
 
-    /// Leaves the call's last spend for the purses to collect.
+    /// Leaves the call's last spend for the purses to collect, as when nobody is reading its refund ticket.
     pub fn let_go(&self) {
         self.last.upgrade().inspect(|job| job.let_go());
     }

@@ -439,12 +439,12 @@ impl Answer {
         }
         let remarks = Some(Remarks { estimated, tokens });
         let (settled, funds) = sent.absorb(ticket.clone(), remarks).await?;
-        if settled.own.is_some_and(|own| own.purpose.is_call()) {
+        if settled.own.as_ref().is_some_and(|own| own.purpose.is_call()) {
             self.wallet.warnings.about_funds(&self.wallet.home, funds, claim.reserve);
         }
         // A call that has started at its home is free if another spend of its ticket wins the spread shard (H5).
         let is_own = ticket.refund.salt == claim.salt
-            || settled.own.is_some_and(|own| own.purpose.is_call());
+            || settled.own.as_ref().is_some_and(|own| own.purpose.is_call());
         let refunded = if is_own { ticket.refund.amount } else { claim.reserve };
         let charge = claim.reserve.saturating_sub(refunded);
         self.payment = Payment::Done(Box::new((
@@ -509,7 +509,7 @@ async fn release_once_unread(shared: Weak<Mutex<Shared>>, spent: Option<(Wallet,
         let mut shared = shared.lock();
         if is_due || shared.unread_since.is_some_and(|since| since.elapsed() >= limits::UNREAD_TIME)
         {
-            return shared.lease.take().into_iter().for_each(Held::let_go);
+            return shared.lease.take().iter().for_each(Held::let_go);
         }
     }
 }

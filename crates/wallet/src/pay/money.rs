@@ -16,7 +16,7 @@ use quietmeter_wallet_core::delivery::Delivery;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::money::Purpose;
 use quietmeter_wallet_core::notes::books;
-use quietmeter_wallet_core::purses::{Demand, Ending, Label, Reach, Spent, Tenure};
+use quietmeter_wallet_core::purses::{self, Demand, Ending, Label, Own, Reach, Spent, Tenure};
 use quietmeter_wallet_core::request::Request;
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::history::Remarks;
@@ -27,7 +27,8 @@ use super::tabs::Room;
 use crate::clock::now;
 use crate::home::Home;
 use crate::net::gateways::Sought;
-use crate::notes::calls::{Booking, Offer};
+pub(crate) use crate::notes::calls::Held;
+use crate::notes::calls::Offer;
 use crate::notes::device::Device;
 use crate::notes::goals;
 use crate::notes::job::Job;
@@ -63,14 +64,6 @@ pub(crate) enum Found {
     Short,
 }
 
-/// A lane that is one call's until this is dropped.
-pub(crate) struct Held {
-    pub reserve: Money,
-    /// The base fee when it was chosen.
-    pub fee: Money,
-    booking: Booking,
-}
-
 /// A spend that has been proved for a request.
 pub(crate) struct Signed<'a> {
     pub wallet: Wallet,
@@ -100,17 +93,9 @@ pub(crate) struct Sent {
 #[derive(Default)]
 pub(crate) struct Decided {
     /// `None` if another copy of the wallet spent the ticket, or if that was no news.
-    pub own: Option<Charged>,
+    pub own: Option<Own>,
     /// See [`Spent::may_hide_a_run`].
     pub may_hide_a_run: bool,
-}
-
-/// The wallet's own spend that was accepted.
-#[derive(Clone, Copy)]
-pub(crate) struct Charged {
-    pub purpose: Purpose,
-    pub digest: Element,
-    pub charge: Money,
 }
 
 impl Search {
@@ -135,55 +120,35 @@ impl Search {
         let device = Device::of(wallet, prices).await?;
         device.rescue().await;
         let time = limits::QUEUE_TIME.saturating_sub(self.began.elapsed());
-        Ok(match timeout(time, device.book(demand)).await.map_err(|_| Error::Busy)?? {
-            Offer::Lane(booking, reserve) => {
-                if let Err(cause) = may_yet_cross {
-                    wallet
-                        .home
-                        .mention(format!("credit from before notes was not imported: {cause}"));
+        Ok(
+            match timeout(time, device.book(demand, prices.base_fee()))
+                .await
+                .map_err(|_| Error::Busy)??
+            {
+                Offer::Lane(held) => {
+                    if let Err(cause) = may_yet_cross {
+                        wallet
+                            .home
+                            .mention(format!("credit from before notes was not imported: {cause}"));
+                    }
+                    Found::Lane(held)
                 }
-                Found::Lane(Held { reserve, fee: prices.base_fee(), booking })
-            }
-            Offer::Short if matches!(may_yet_cross, Ok(false)) => Found::Short,
-            Offer::Short => {
-                if std::mem::replace(&mut self.was_short, true) {
-                    may_yet_cross?;
-                    sleep(limits::LOOK_AGAIN).await;
+                Offer::Short if matches!(may_yet_cross, Ok(false)) => Found::Short,
+                Offer::Short => {
+                    if std::mem::replace(&mut self.was_short, true) {
+                        may_yet_cross?;
+                        sleep(limits::LOOK_AGAIN).await;
+                    }
+                    Found::NotYet
                 }
-                Found::NotYet
-            }
-            // Open reserves are mostly refunded, so they delay a call and do not refuse it.
-            Offer::OverCap => {
-                device.adopt_free_slots().await?;
-                sleep(limits::POLL).await;
-                Found::NotYet
-            }
-        })
-    }
-}
-
-impl Held {
-    /// The lane of an earlier call's `ticket`, to close it. `None` while something else has it.
-    pub async fn of_ticket(wallet: &Wallet, ticket: TicketId) -> Result<Option<Self>> {
-        let prices = wallet.up_to_date().await?;
-        let fee = prices.base_fee();
-        let booking = Device::of(wallet, &prices).await?.book_ticket(ticket).await?;
-        Ok(booking.map(|booking| Self { reserve: fee, fee, booking }))
-    }
-
-    /// A new spend of its ticket. `None` if the lane can no longer pay.
-    pub async fn prove<'a>(&mut self, request: &'a Request) -> Result<Option<Signed<'a>>> {
-        self.booking.prove(request).await
-    }
-
-    /// Spends its ticket on a built-in call, unless another spend of it gets there first.
-    pub async fn close(&mut self) -> Result<Option<Decided>> {
-        self.booking.close().await
-    }
-
-    /// For a call whose refund ticket nobody is reading. Whoever needs the lane looks that up.
-    pub fn let_go(self) {
-        self.booking.let_go();
+                // Open reserves are mostly refunded, so they delay a call and do not refuse it.
+                Offer::OverCap => {
+                    device.adopt_free_slots().await?;
+                    sleep(limits::POLL).await;
+                    Found::NotYet
+                }
+            },
+        )
     }
 }
 
@@ -251,18 +216,16 @@ impl Sent {
 impl Decided {
     /// The charge, if the wallet's own call with this digest is what spent the ticket.
     pub fn charge_for(&self, digest: Element) -> Option<Money> {
-        let own = self.own.filter(|it| (it.purpose, it.digest) == (Purpose::Call, digest));
+        let own = self
+            .own
+            .as_ref()
+            .filter(|it| (it.purpose, it.digest) == (purses::Purpose::Call, digest));
         own.map(|own| own.charge)
     }
 }
 
 impl From<Spent> for Decided {
     fn from(Spent { own, may_hide_a_run, .. }: Spent) -> Self {
-        let own = own.map(|it| Charged {
-            purpose: it.purpose.into(),
-            digest: it.digest,
-            charge: it.charge,
-        });
         Self { own, may_hide_a_run }
     }
 }
