@@ -120,7 +120,7 @@ impl Topology {
                 .as_ref()
                 .map(|_| "`[stablecoin]` needs a node whose role is `billing`"),
             [_, _, ..] => Some(
-                "a cluster has at most one billing node, since two could each fund one payment",
+                "a cluster has at most one billing node, since wallets are told of one, and its gifts are on its own disk",
             ),
             // An authorization names no code, so whoever reads one on its way can put their own beside it.
             [node] if node.tls.is_none() && !is_loopback(node.address.host()) => Some(

@@ -91,10 +91,10 @@ fn fault_in_a_count(seed: u64, go_on: bool) -> Option<String> {
     world.devices.iter_mut().filter(|_| !go_on).for_each(|it| it.speed = 0);
     world.end_calls();
     world.start(4, Default::default(), None, (true, false));
-    let most = world.left();
+    let before = world.left();
     world.fund(4);
     assert!(world.reach(4, Goal::Count), "{seed}");
-    let purses = &world.devices[4].purses;
+    let (purses, most) = (&world.devices[4].purses, if go_on { before } else { world.left() });
     let totals = purses.totals();
     let is_exact = purses.counted(Goal::Count) == totals.elsewhere && !totals.is_torn;
     // Its holder may have dropped a lane that is too small to move.
