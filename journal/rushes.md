@@ -28,7 +28,7 @@ The wallet tries one more relay, of another region if it knows one, and gives it
 A relay's refusal proves nothing (R7). It used to have two effects, which are now apart. It no longer makes the wallet *wait*, since an honest relay has passed nothing on, and a hostile one could withhold the answer anyway. It still counts as *doubt*: a job that is later refunded in full may have run, and is not paid for again.
 
 The call ends in a state that existed already, for a cancel that fails (C13). The app may repeat it, and the ticket is decided before that repeat is paid for. The hostile relay of the wallet's model now also says that it is overloaded, with or without passing the spend on.
-It catches each of three mistakes: taking that word for proof, letting the repeat of such a job be paid after a full refund, and reporting the call as not run.
+It catches each of three mistakes: taking that word for proof, letting the repeat of such a job be paid after a full refund, and reporting the call as not run. Without them, 100,000 seeds hold.
 
 The cancel is left out because it would take a paying call's place. Each such lane is still looked up and cancelled in the end, which would be a second rush 20 s later. So the lane rests for 33 to 300 s, at random, unless a call needs its money.
 **The lab does not make that tidying until its run is over,** nor the repeats of apps themselves, each of which costs a cancel. Both are load that its figures leave out.
@@ -58,4 +58,7 @@ On six regions of real machines, [nothing collapsed](rehearsing-the-full-size.md
 ## What is left
 
 **A relay with 3 to 7% of a core collapses.** In three runs it served 30 to 100 calls a second promptly. Offered four to six times as many, it served 14 to 42, late. After a further step it had cut 340 to 550 answers, and it had not recovered 6 s later. It refused almost nothing: it judges by 250 ms of CPU time without a pause, which took 4 to 8 s, and by a line of 512 connections.
-Callers heard nothing for 3 s and came back with handshakes, up to 19,000 connections. A rule by the wall clock would also refuse calls after each stall of a healthy relay, so none was built.
+Callers heard nothing for 3 s and came back with handshakes, up to 19,000 connections.
+
+[A rule by the wall clock](../experiments/relay-starved/README.md) was tried once, on an overloaded machine, and the run was void. With 7% of a core the relay served all of 400 calls a second, and 407 of 1,600, and cut nothing. Without the rule, the same run had not ended after two minutes.
+But events were 5 s late, and 6 s after the rush most new calls still failed. It was not kept, since it might also refuse calls whenever a healthy relay waits for its core.
