@@ -37,6 +37,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A job that was a few seconds old when its only relay froze was not collected](job-before-a-freeze-is-not-collected.md)
 - [Three small figures that did not add up](one-fee-in-two-histories.md)
 - [Two copies of a billing node funded one payment twice](two-billing-nodes-fund-twice.md)
+- [A roll showed two price lists for one price file](roll-shows-two-price-lists.md)
 - [A power cut lost an answer that only the gateway's kernel had](power-cut-charges-answer-in-kernel.md)
 - [Behind nginx, answers were forgotten or cut short](nginx-hides-lost-answers.md)
 - [A killed proxy destroyed a socket's reply](killed-proxy-destroys-socket-reply.md)

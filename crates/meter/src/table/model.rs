@@ -150,11 +150,13 @@ macro_rules! stated {
 }
 
 impl Model {
-    /// Fills in what its `server` implies, so that a wallet need not know that kind.
+    /// Fills in what its `server` implies, so that a wallet need not know that kind. `stream_usage` is filled in even with
+    /// none, as the last release publishes it. Gateways of both must show the same bytes during a roll.
     pub(super) fn follow_server(&mut self) {
+        let usage = self.server.map(Server::stream_usage).unwrap_or_default();
+        self.stream_usage.get_or_insert(usage);
         let Some(server) = self.server else { return };
         self.prompt_cache = self.prompt_cache.or(server.prompt_cache());
-        self.stream_usage = self.stream_usage.or(Some(server.stream_usage()));
         if matches!(server, Server::Vllm | Server::Sglang) {
             self.choice_counts.get_or_insert(ChoiceCounts::Each);
         }

@@ -30,3 +30,11 @@ fn every_amount_has_a_name() {
     assert_eq!(of("model sim, a million tokens of output above 1000 tokens"), 6_000_000_000);
     assert_eq!(tariff("/echo", "").undelivered().amount.nanos(), 0);
 }
+
+/// Or else `status` is unhealthy throughout a roll, and wallets suspect that they are being marked.
+#[test]
+fn a_price_file_is_published_in_the_very_bytes_that_the_last_release_gave_it() {
+    let table = PriceTable::from_toml(include_str!("../fixtures/1e89b94a/prices.toml")).unwrap();
+    let published = String::from_utf8(table.to_json()).unwrap();
+    assert_eq!(published, include_str!("../fixtures/1e89b94a/prices.json"));
+}
