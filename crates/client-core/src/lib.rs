@@ -8,6 +8,7 @@ pub mod delivery;
 pub mod error;
 pub mod keyring;
 pub mod limits;
+pub mod lookout;
 pub mod options;
 pub mod relief;
 pub mod request;

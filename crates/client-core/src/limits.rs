@@ -47,8 +47,8 @@ pub const VAIN_BREAKS: u32 = 32;
 pub const HEDGE: Duration = Duration::from_millis(400);
 /// A pong is late once it has taken this much longer than usual, or more where round trips vary.
 pub const PONG_MARGIN: Duration = Duration::from_millis(80);
-/// A region is pinged before each spend for its home if that takes no longer than this.
-pub const NEAR_TRIP: Duration = Duration::from_millis(15);
+/// A new spend for that region asks first once a pong has taken this much longer, at the least.
+pub const DOUBT_MARGIN: Duration = Duration::from_millis(25);
 /// How long the sealing key before the newest may still be on offer.
 pub const KEY_LAG: Duration = Duration::from_secs(15);
 /// Sealing keys that may come out of turn within one key's period.

@@ -42,18 +42,14 @@ impl Trips {
     }
 }
 
-/// Whether a spend should wait for a sign of life from one of a region's `relays` (F17). That is cheap if they are
-/// near, and it is no extra wait if one is late already and no other has shown since that the region is there.
-pub fn should_ask_first(relays: &[Trips], now: Millis) -> bool {
-    let is_unexplained = |relay: &Trips| {
+/// Whether a pong from one of a region's `relays` is late, and no other has shown since that the region is there.
+pub fn is_overdue(relays: &[Trips], now: Millis) -> bool {
+    relays.iter().any(|relay| {
         relay.asked_at.zip(relay.estimate).is_some_and(|(at, (usual, spread))| {
-            elapsed(at, now) > usual + usual / 8 + 2 * spread
+            elapsed(at, now) > usual + limits::DOUBT_MARGIN.max(4 * spread)
                 && relays.iter().all(|other| elapsed(at, other.heard_at) <= usual)
         })
-    };
-    relays
-        .iter()
-        .any(|it| it.usual().is_some_and(|it| it <= limits::NEAR_TRIP) || is_unexplained(it))
+    })
 }
 
 #[cfg(test)]
@@ -87,19 +83,19 @@ mod tests {
     }
 
     #[test]
-    fn a_far_region_is_asked_first_only_while_a_pong_is_late_and_no_relay_there_has_spoken() {
+    fn a_region_is_overdue_only_while_a_pong_is_late_and_no_relay_there_has_spoken() {
         let timed = |ms| {
             let mut trips = Trips::default();
             trips.timed(Duration::from_millis(ms));
             trips
         };
-        assert!(should_ask_first(&[Trips::default(), timed(10)], 0));
+        assert!(!is_overdue(&[Trips::default(), timed(10)], 0));
         let mut relays = [timed(200), timed(200)];
         relays[0].asked(1000);
         // That was on its way before the ping could arrive.
         relays[1].heard(1100);
-        assert_eq!([1210, 1250].map(|now| should_ask_first(&relays, now)), [false, true]);
+        assert_eq!([1210, 1250].map(|now| is_overdue(&relays, now)), [false, true]);
         relays[1].heard(1500);
-        assert!(!should_ask_first(&relays, 60_000), "one dead relay slows its region");
+        assert!(!is_overdue(&relays, 60_000), "one dead relay slows its region");
     }
 }

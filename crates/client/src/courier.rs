@@ -58,8 +58,6 @@ pub struct Parcel<'a> {
     /// It runs a backend.
     pub is_a_call: bool,
     pub is_a_payout: bool,
-    /// It must not run twice.
-    pub may_act: bool,
     /// Its call can take another ticket for as long as this has not left.
     pub is_first: bool,
     /// An earlier spend of the ticket that is running is not waited for.
@@ -166,7 +164,7 @@ impl<'p, S: Spender> Courier<'p, S> {
     }
 
     async fn persist<'a>(&'a self, overdue: &Overdue<'a>) -> Result<Ending> {
-        let (Parcel { region, turn, may_act, .. }, gateways) = (self.parcel, self.gateways);
+        let (Parcel { region, turn, spend, .. }, gateways) = (self.parcel, self.gateways);
         let (nullifier, is_first) =
             (self.parcel.sought.nullifier, self.parcel.is_first && turn.is_none());
         // Once its spend has left, a call would have to wait until a lost home is closed (F17).
@@ -175,7 +173,7 @@ impl<'p, S: Spender> Courier<'p, S> {
         if let Some(region) = region.filter(|_| is_first) {
             match tokio::join!(
                 self.save(),
-                gateways.passage_to(region, nullifier.sector(), may_act)
+                gateways.passage_to(spend.home(), region, nullifier.sector())
             ) {
                 (Err(cause), _) => return Err(cause),
                 (Ok(false), _) => return Ok(Ending::Withheld),

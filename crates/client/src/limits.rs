@@ -33,6 +33,9 @@ pub const HEDGES: u32 = 2;
 pub const HEDGE_SPREAD: Duration = Duration::from_millis(40);
 /// A spend that has not left waits at least this long for a sign of life from its home's region.
 pub const REGION_SILENCE: Duration = Duration::from_millis(700);
+/// A relay holds a request for its word on silent homes for less than this. The next follows within the second time.
+pub const LOOKOUT_TIME: Duration = Duration::from_secs(60);
+pub const LOOKOUT_SPREAD: Duration = Duration::from_secs(1);
 /// So many questions about answers may always be open, and so many more follow each other with no reply.
 pub const LEAST_QUESTIONS: u32 = 2;
 pub const QUESTION_BURST: u32 = 8;

@@ -13,7 +13,7 @@ use quietmeter_mirror::Following;
 use quietmeter_protocol::api::{self, Code};
 use quietmeter_protocol::{
     Counterfoil, Deployment, Epoch, Generation, Home, Notices, Nullifier, RefundReply, SignedHead,
-    Statement,
+    SilentHomes, Statement,
 };
 use quietmeter_seal::OpeningKey;
 use tokio::sync::watch;
@@ -168,7 +168,10 @@ impl Public {
             api::HEADS_PATH => {
                 let window = self.shown.borrow().clone().expect("it was there at the start");
                 let headers = if self.current.holds() { CURRENT_BYTES } else { FRESH_BYTES };
-                with_paces = Vec::from_iter(headers.iter().cloned().chain(gateway.turns.paces()));
+                let silent = gateway.silent_homes.borrow().word();
+                let silent = silent.map(|it| (SilentHomes::HEADER.into(), it.into_bytes().into()));
+                let news = gateway.turns.paces().into_iter().chain(silent);
+                with_paces = Vec::from_iter(headers.iter().cloned().chain(news));
                 (&*with_paces, self.heads.of(&window, end_to_end))
             }
             HELD_HEADS_PATH => {

@@ -26,6 +26,7 @@ mod refund;
 mod relays;
 mod resume;
 mod sector;
+mod silent_homes;
 mod spend;
 mod typed;
 mod voucher;
@@ -50,6 +51,7 @@ pub use refund::{Record, Refund, RefundTicket, SIGNATURE_BYTES, SchnorrTicket, S
 pub use relays::{Relay, RelayList};
 pub use resume::{GatewayName, RESUME_TIME, Resume, STALL_TIME, Token};
 pub use sector::Sector;
+pub use silent_homes::SilentHomes;
 pub use spend::{Claim, PROOF_BYTES, Proof, Spend};
 pub use typed::{BadPort, is_blank, is_invisible, port_in};
 pub use voucher::{

@@ -13,7 +13,9 @@ use parking_lot::{Mutex, RwLock};
 use quietmeter_credit::tree::TileId;
 use quietmeter_mirror::{Following, Source};
 use quietmeter_protocol::api::{self, Code};
-use quietmeter_protocol::{Deployment, DeploymentId, HomeList, ROOT_WINDOW, RelayList, SignedHead};
+use quietmeter_protocol::{
+    Deployment, DeploymentId, HomeList, ROOT_WINDOW, RelayList, SignedHead, SilentHomes,
+};
 use quietmeter_seal::{key_period, verify_prices};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
@@ -24,6 +26,7 @@ use crate::limits;
 use crate::link::Link;
 use crate::refusal::{JSON, NO_STORE, Page, Refusal};
 use crate::shares::Holder;
+use crate::silent_homes::Lookout;
 use crate::turns::Turns;
 use crate::view::{Heads, List, View, Witness};
 
@@ -35,6 +38,8 @@ pub struct Cache {
     gateways: Arc<Gateways>,
     /// Their pace comes with the heads.
     pub turns: Turns,
+    /// So does the word of silent homes.
+    pub lookout: Lookout,
     view: Mutex<View>,
     served: RwLock<Served>,
     generations: Generations,
@@ -89,6 +94,7 @@ impl Cache {
         let cache = Arc::new(Self {
             gateways,
             turns: Turns::default(),
+            lookout: Lookout::default(),
             view,
             served,
             generations,
@@ -261,6 +267,7 @@ impl Cache {
         if !is_spare || self.gateways.has_only_spares() {
             self.turns.follow(fields.text(api::PACE_HEADER));
         }
+        self.lookout.hear(fields.text(SilentHomes::HEADER), is_spare);
         let took = asked.elapsed();
         let known = self.tree.get().map(|tree| tree.newest.borrow().clone());
         let heads = match known {

@@ -20,6 +20,7 @@ mod line;
 mod link;
 mod refusal;
 mod shares;
+mod silent_homes;
 mod spares;
 mod strain;
 mod throttle;

@@ -153,7 +153,7 @@ impl Driver {
 
         let mut ready_by = Some(Instant::now() + FIRST_CONTACT);
         let mut alarm = std::pin::pin!(sleep_until(Instant::now()));
-        let (mut has_users, mut homes_due) = (true, Instant::now());
+        let (mut has_users, mut has_homes, mut homes_due) = (true, false, Instant::now());
         while has_users || !driver.coordinator.is_idle() {
             let mut batch = None;
             tokio::select! {
@@ -173,11 +173,12 @@ impl Driver {
             if now >= homes_due {
                 homes_due = now + HOMES_GAP;
                 let map = maps.borrow().clone();
-                let silent =
-                    SilentHomes::of(&mut driver.coordinator, &map, driver.clock.tick_at(now));
+                let (tick, hail) = (driver.clock.tick_at(now), |node| driver.mesh.hail(now, node));
+                let silent = SilentHomes::of(&mut driver.coordinator, &map, tick, hail);
                 silent_homes.send_if_modified(|it| std::mem::replace(it, silent) != *it);
+                has_homes = map.homes().next().is_some();
             }
-            if !silent_homes.borrow().is_empty() {
+            if has_homes || !silent_homes.borrow().is_empty() {
                 next = next.min(homes_due);
             }
             if ready_by.take_if(|by| now >= *by || driver.mesh.has_tried_all()).is_some() {

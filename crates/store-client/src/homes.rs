@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use quietmeter_protocol::Home;
-use quietmeter_shardmap::{HomeState, ShardId, ShardMap};
+use quietmeter_shardmap::{HomeState, NodeId, Shard, ShardId, ShardMap};
 use quietmeter_store_core::{Coordinator, HomeKey, Tick};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -12,6 +12,9 @@ pub struct SilentHomes {
     shards: BTreeSet<ShardId>,
     /// Closed, but not yet heeded.
     pub(crate) closing: BTreeSet<Home>,
+    /// Those whose first shard has only just stopped answering, if not for longer. That is too soon to refuse a spend.
+    hushed: BTreeSet<Home>,
+    hears_few: bool,
     /// Most spread shards are out of reach too, so the fault is no home's.
     is_cut_off: bool,
 }
@@ -31,15 +34,40 @@ impl SilentHomes {
 
     /// Those that the ledger should hear of.
     pub fn to_report(&self) -> BTreeSet<Home> {
-        self.shards.iter().filter(|_| !self.is_cut_off).map(|shard| shard.home()).collect()
+        let hushed = self.hushed.iter().copied().filter(|_| !self.hears_few);
+        let homes = self.shards.iter().map(|shard| shard.home()).chain(hushed);
+        homes.filter(|_| !self.is_cut_off).collect()
     }
 
-    pub(crate) fn of(coordinator: &mut Coordinator, map: &ShardMap, now: Tick) -> Self {
+    /// H11: the text for relays, if wallets should keep away from any.
+    pub fn word(&self) -> Option<String> {
+        let homes = quietmeter_protocol::SilentHomes(&self.hushed | &self.closing);
+        (!homes.0.is_empty()).then(|| homes.to_string())
+    }
+
+    /// It will `hail` a few nodes of each home, and so learn whether they are overdue.
+    pub(crate) fn of(
+        coordinator: &mut Coordinator,
+        map: &ShardMap,
+        now: Tick,
+        mut hail: impl FnMut(NodeId) -> bool,
+    ) -> Self {
+        let open = Vec::from_iter(map.homes().filter(|(_, site)| site.is_open()));
+        let mut is_hushed = |(_, shard): (_, &Shard)| {
+            shard.nodes().filter(|node| !hail(*node)).count() < shard.majority()
+        };
+        let hushed = open.iter().filter(|(_, site)| site.shards().take(1).any(&mut is_hushed));
+        let mut hushed = BTreeSet::from_iter(hushed.map(|(name, _)| *name));
+        // The gateway's own region is then cut off, and its home is of no more use than the others.
+        let hears_few = hushed.len() > 1 && 2 * hushed.len() > open.len();
+        if hears_few {
+            hushed.extend(open.iter().map(|(name, _)| *name));
+        }
         let closing = coordinator.closing_homes(now);
         let at_homes = map.homes().flat_map(|(_, site)| site.shards()).map(|(id, _)| id);
         let shards = BTreeSet::from_iter(at_homes.filter(|id| !coordinator.reaches(*id)));
         let reached = || map.shards().filter(|(id, _)| coordinator.reaches(*id)).count();
         let is_cut_off = !shards.is_empty() && reached() * 2 < map.shard_count() as usize;
-        Self { shards, closing, is_cut_off }
+        Self { shards, closing, hushed, hears_few, is_cut_off }
     }
 }

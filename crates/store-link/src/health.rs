@@ -8,8 +8,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::limits::{
-    DOUBTED_PONG_TIMEOUT, FIRST_PING_GAP, LATE_PING_GAP, LATE_PONG, PINGS_KEPT, PONG_TIMEOUT,
-    SILENCE,
+    DOUBTED_PONG_TIMEOUT, FIRST_PING_GAP, HAIL_GAP, HAIL_MARGIN, LATE_PING_GAP, LATE_PONG,
+    PINGS_KEPT, PONG_TIMEOUT, SILENCE,
 };
 
 pub struct Health {
@@ -67,6 +67,14 @@ impl Health {
         self.next_ping = now + self.ping_gap;
         self.ping_gap = self.last_ping_gap.min(self.ping_gap * 3);
         true
+    }
+
+    /// For a node whose silence must show within a moment. Has it pinged once it has been quiet, and says whether
+    /// that ping is overdue.
+    pub fn hail(&mut self, now: Instant) -> bool {
+        self.next_ping = self.next_ping.min(self.heard + HAIL_GAP);
+        let patience = self.round_trip() + HAIL_MARGIN;
+        self.pinged.is_some_and(|pinged| now >= pinged.max(self.heard) + patience)
     }
 
     pub fn is_dead(&self, now: Instant) -> bool {
@@ -143,6 +151,20 @@ mod tests {
         health.doubt();
         assert!(health.start_ping(now, false));
         assert!(health.is_dead(now + Duration::from_secs(1) + 2 * TRIP));
+    }
+
+    #[test]
+    fn a_node_that_is_hailed_is_pinged_only_when_quiet_and_overdue_only_while_it_stays_so() {
+        let start = Instant::now();
+        let mut health = measured(start);
+        health.next_ping = start + LAST_PING_GAP;
+        assert!(!health.hail(start) && !health.start_ping(start, false));
+        let pinged = start + HAIL_GAP;
+        assert!(!health.hail(pinged) && health.start_ping(pinged, false));
+        let late = pinged + TRIP + HAIL_MARGIN;
+        assert!(!health.hail(late - TRIP) && health.hail(late));
+        health.on_message(late);
+        assert!(!health.hail(late));
     }
 
     #[test]

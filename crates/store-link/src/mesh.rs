@@ -134,6 +134,17 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
         self.peers.get(node.0 as usize)?.as_ref()?.version
     }
 
+    /// Whether `node` is out of reach, or late for a ping. Call it often, and it knows within half a second.
+    pub fn hail(&mut self, now: Instant, node: NodeId) -> bool {
+        let Some(peer) = self.peer(node) else { return false };
+        let Some(open) = &mut peer.open else { return peer.told.is_some() };
+        let is_overdue = open.health.hail(now);
+        if open.ping_if_due(now, false) {
+            self.next_check = self.next_check.min(now + BUSY_CHECK);
+        }
+        is_overdue
+    }
+
     pub fn links_down(&self) -> usize {
         self.peers.iter().flatten().filter(|peer| peer.open.is_none()).count()
     }

@@ -11,6 +11,7 @@ use http::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_client_core::error::{Error, Result};
 use quietmeter_client_core::keyring::{KeyBreaks, Keyring};
+use quietmeter_client_core::lookout::{Lookout, POSTS};
 use quietmeter_client_core::options::Options;
 use quietmeter_client_core::{Millis, elapsed};
 use quietmeter_protocol::api::{
@@ -45,6 +46,7 @@ pub struct Gateways {
     /// When the list of relays was last asked for. It is held meanwhile.
     pub list_fetched: tokio::sync::Mutex<Option<Instant>>,
     pub pacers: super::pacer::Pacers,
+    pub(super) lookout: Mutex<Lookout>,
     opened_at: Millis,
     /// When the last paid call began.
     called_at: Mutex<Option<Millis>>,
@@ -211,6 +213,7 @@ impl Gateways {
         let (list_fetched, options) = (Default::default(), options.clone());
         Ok(Self {
             stored: None,
+            lookout: Mutex::default(),
             opened_at: now(),
             called_at: Mutex::default(),
             way,
@@ -256,10 +259,11 @@ impl Gateways {
         if self.called_at.lock().is_some_and(|at| elapsed(at, now()) < limits::CALLING_TIME) {
             return self.shuffled();
         }
-        let hops = self.way()?.for_polling();
-        if elapsed(self.opened_at, now()) > limits::FIRST_CALL_TIME {
+        let is_idle = elapsed(self.opened_at, now()) > limits::FIRST_CALL_TIME;
+        let hops = self.way()?.for_polling(is_idle);
+        if is_idle {
             let pools = hops.iter().filter(|it| it.is_hurried).filter_map(|it| it.relay.as_ref());
-            pools.enumerate().for_each(|(place, pool)| pool.keep(usize::from(place < 2)));
+            pools.enumerate().for_each(|(place, pool)| pool.keep(usize::from(place < POSTS)));
         }
         Ok(Round::new(hops))
     }
@@ -273,7 +277,7 @@ impl Gateways {
         Ok(Round::new(self.way()?.for_spend(nullifier.sector(), region)).for_a_home_in(region))
     }
 
-    async fn open(&self, to: &Hop, bytes: usize) -> Result<Connection, Miss> {
+    pub(super) async fn open(&self, to: &Hop, bytes: usize) -> Result<Connection, Miss> {
         if !self.way().is_ok_and(|way| Arc::ptr_eq(&way.connector, &to.connector)) {
             return Err("the wallet's route has changed".into());
         }
@@ -314,12 +318,12 @@ impl Gateways {
         ask.await.is_ok()
     }
 
-    /// Waits until anything comes from a relay. False if it cannot be connected to.
-    pub(super) async fn shows_life(&self, relay: &Hop) -> bool {
+    /// Waits until anything comes from a relay. `None` if it cannot be connected to.
+    pub(super) async fn shows_life(&self, relay: &Hop) -> Option<()> {
         let since = now();
-        let Ok(connection) = self.open(relay, 0).await else { return false };
+        let connection = self.open(relay, 0).await.ok()?;
         connection.pulse().lives_on(since).await;
-        true
+        Some(())
     }
 
     /// Ends if `hop` reacts to a new connection.
@@ -586,6 +590,6 @@ pub fn stranger(status: StatusCode) -> String {
     format!("it answered {status}, as no Quietmeter gateway would")
 }
 
-fn get(target: &str) -> Result<Request<Bytes>, String> {
+pub(super) fn get(target: &str) -> Result<Request<Bytes>, String> {
     Request::get(target).body(Bytes::new()).map_err(describe)
 }

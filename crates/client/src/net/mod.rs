@@ -6,6 +6,7 @@ mod body;
 mod fetch;
 pub mod gateways;
 mod known;
+mod lookout;
 pub mod near;
 mod pacer;
 mod pulse;

@@ -3,10 +3,10 @@
 use std::future::pending;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use quietmeter_client_core::trips::should_ask_first;
-use quietmeter_protocol::Sector;
+use futures_util::{FutureExt, StreamExt};
+use quietmeter_client_core::lookout::{Suspicion, may_leave};
+use quietmeter_protocol::{Home, Sector};
 
 use super::gateways::{Gateways, Line};
 use super::way::Hop;
@@ -22,32 +22,35 @@ pub enum Passage {
 }
 
 impl Gateways {
-    /// Once a spend has left for a lost region, its ticket is stuck until its home closes (F17). A call that
-    /// `may_act` would then end in doubt, which is worth a round trip at any distance.
-    pub async fn passage_to(&self, region: &str, sector: Sector, may_act: bool) -> Passage {
+    /// Once a spend has left for a lost `home`, its ticket is stuck until that closes (F17).
+    pub async fn passage_to(&self, home: Home, region: &str, sector: Sector) -> Passage {
         let way = self.last_way();
-        if !may_act
-            && !should_ask_first(&Vec::from_iter(way.hops_in(region).map(Hop::trips)), now())
-        {
+        let trips = Vec::from_iter(way.hops_in(region).map(Hop::trips));
+        let Some(suspicion) = self.lookout.lock().suspects(home, &trips, now()) else {
             return Passage::Unquestioned;
-        }
+        };
         let relays = way.relays(Some(region), sector);
-        // The last that is asked may need a new connection.
         let longest = relays.iter().map(Hop::patience).max().unwrap_or_default();
-        let time = limits::REGION_SILENCE.max(4 * longest);
-        // A wallet whose own line or processor is stalling would gain nothing by another lane.
-        let is_alone_silent = async {
+        let is_given_up = async {
+            if suspicion == Suspicion::Named {
+                return sleep(2 * longest).await;
+            }
+            // The last that is asked may need a new connection.
+            let time = limits::REGION_SILENCE.max(4 * longest);
             sleep(time / 2).await;
+            // A wallet whose own line or processor is stalling would gain nothing by another lane.
             let mut others = way.relays(None, sector);
             others.retain(|it| !it.is_in(region));
-            let other = timeout(limits::SILENCE, self.first_alive(&others));
-            tokio::join!(other, sleep(time / 2))
+            let other = first_to(&others, |it| self.shows_life(it));
+            _ = tokio::join!(timeout(limits::SILENCE, other), sleep(time / 2));
         };
-        tokio::select! {
+        let answer = tokio::select! {
             biased;
-            alive = self.first_alive(&relays) => alive.map_or(Passage::Shut, Passage::By),
-            _ = Box::pin(is_alone_silent) => Passage::Shut,
-        }
+            answer = Box::pin(first_to(&relays, |it| self.word_of(it, None))) => answer,
+            () = Box::pin(is_given_up) => None,
+        };
+        let (relay, word) = answer.map(|(relay, word)| (relay, word.unwrap_or_default())).unzip();
+        relay.filter(|_| may_leave(home, word.as_ref())).map_or(Passage::Shut, Passage::By)
     }
 
     /// Ends if the relay of an offer that is leaving on `line` is silent while another is not, with that other.
@@ -67,10 +70,14 @@ impl Gateways {
             if is_answered() {
                 return pending().await;
             }
-            let mut others = self.last_way().relays(region, sector);
+            // Any gateway serves any home, but those of its own region are the quickest.
+            let mut others = self.last_way().relays(None, sector);
             others.retain(|other| other.address != hop.address);
+            others.sort_by_key(|it| (it.is_shunned(), region.is_some_and(|own| !it.is_in(own))));
             let other = async {
-                let Some(other) = self.first_alive(&others).await else { return pending().await };
+                let Some((other, ())) = first_to(&others, |it| self.shows_life(it)).await else {
+                    return pending().await;
+                };
                 // Calls that have waited for the same answer must not leave together (P2).
                 sleep(limits::HEDGE_SPREAD.mul_f64(rand::random())).await;
                 other
@@ -82,20 +89,23 @@ impl Gateways {
             }
         }
     }
+}
 
-    /// The first to show life from now on. Each is asked once the one before is late, which is then shunned.
-    async fn first_alive(&self, relays: &[Hop]) -> Option<Hop> {
-        let mut asked = FuturesUnordered::new();
-        for (at, relay) in relays.iter().enumerate() {
-            asked.push(async move { self.shows_life(relay).await.then_some(at) });
-            let patience = if at + 1 < relays.len() { relay.patience() } else { Duration::MAX };
-            while let Ok(Some(outcome)) = timeout(patience, asked.next()).await {
-                if let Some(alive) = outcome {
-                    relays[..alive].iter().for_each(Hop::failed);
-                    return Some(relays[alive].clone());
-                }
+/// The first that has an `answer`, and that. Each is asked once the one before is late, which is then shunned.
+async fn first_to<'a, T, F: Future<Output = Option<T>>>(
+    relays: &'a [Hop],
+    answer: impl Fn(&'a Hop) -> F,
+) -> Option<(Hop, T)> {
+    let mut asked = FuturesUnordered::new();
+    for (at, relay) in relays.iter().enumerate() {
+        asked.push(answer(relay).map(move |said| Some((at, said?))));
+        let patience = if at + 1 < relays.len() { relay.patience() } else { Duration::MAX };
+        while let Ok(Some(outcome)) = timeout(patience, asked.next()).await {
+            if let Some((alive, said)) = outcome {
+                relays[..alive].iter().for_each(Hop::failed);
+                return Some((relays[alive].clone(), said));
             }
         }
-        None
     }
+    None
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quietmeter_client_core::address::Address;
 use quietmeter_client_core::error::{Error, Result};
+use quietmeter_client_core::lookout::POSTS;
 use quietmeter_client_core::options::Options;
 use quietmeter_client_core::trips::Trips;
 use quietmeter_protocol::Sector;
@@ -154,14 +155,25 @@ impl Way {
     }
 
     /// The same order each time, while its relays work. A call must never take it, or it would mark the wallet.
-    pub fn for_polling(&self) -> Vec<Hop> {
+    /// If they lie `apart`, the second is the best of those in another region than the first.
+    pub fn for_polling(&self, apart: bool) -> Vec<Hop> {
         let mut hops = self.in_order(None);
         if self.route.is_relayed() {
             hops.sort_by_key(|it| {
                 (!it.is_hurried, if it.is_shunned() { Err(()) } else { Ok((it.rank, it.lot)) })
             });
+            let is_elsewhere = |it: &Hop| it.region != hops[0].region && !it.is_shunned();
+            if let Some(at) = hops.iter().position(is_elsewhere).filter(|_| apart) {
+                hops[1..=at].rotate_right(1);
+            }
         }
         hops
+    }
+
+    /// The relays at which a running wallet listens for silent homes. They are those that it polls when it is idle.
+    pub fn posts(&self) -> Vec<Hop> {
+        let hops = self.for_polling(true).into_iter().take(POSTS);
+        hops.filter(|it| it.relay.is_some() && it.is_hurried).collect()
     }
 
     /// Each relay once, in the order in which a request tries them. With a `region`, only those in it.
@@ -307,12 +319,24 @@ mod tests {
         let urls = Vec::from_iter((0..9).map(|number| format!("http://r{number}")));
         let way = way(&["http://gateway"], Via::Chosen(urls));
         let pair =
-            |_| Vec::from_iter(way.for_polling()[..2].iter().map(|it| it.address.url.clone()));
+            |_| Vec::from_iter(way.for_polling(true)[..2].iter().map(|it| it.address.url.clone()));
         assert_eq!(BTreeSet::from_iter((0..100).map(pair)).len(), 1);
         assert_eq!(BTreeSet::from_iter((0..1000).map(|_| tried(&way, Some(1)).remove(0))).len(), 9);
         let before = pair(0);
-        way.for_polling()[0].failed();
+        way.for_polling(true)[0].failed();
         assert!(pair(0)[0] == before[1] && pair(0)[1] != before[0]);
+    }
+
+    #[test]
+    fn a_near_wallet_listens_in_its_own_region_and_the_next() {
+        let urls = Vec::from_iter((0..6).map(|number| format!("http://r{number}")));
+        let mut way = way(&["http://gateway"], Via::Chosen(urls));
+        for (number, hops) in way.urls.iter_mut().enumerate() {
+            let region = number as u32 / 2;
+            (hops[0].region, hops[0].rank) = (Some(region.to_string().into()), region);
+        }
+        let ranks = |hops: &[Hop]| Vec::from_iter(hops.iter().map(|it| it.rank));
+        assert_eq!([ranks(&way.posts()), ranks(&way.for_polling(false)[..2])], [[0, 1], [0, 0]]);
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quietmeter_budget::{Records, Tls};
 use quietmeter_protocol::api::{self, Code};
-use quietmeter_protocol::{Sector, news};
+use quietmeter_protocol::{Sector, SilentHomes, news};
 use quietmeter_transport::Backoff;
 use quietmeter_turns::Line;
 use tokio::io::{AsyncReadExt, Interest};
@@ -93,12 +93,9 @@ pub async fn serve(
         };
         let bytes = limits::CONNECTION_BYTES + tls.as_ref().map_or(0, |_| limits::TLS_BYTES);
         let holder = relay.budget.connection(caller.address(), bytes);
-        let session = Arc::new(Session { relay: relay.clone(), caller, holder: holder.clone() });
-        tasks.spawn(holder.unless_evicted(session.converse(
-            socket,
-            tls.clone(),
-            shutdown.child_token(),
-        )));
+        let (relay, stop, listening) = (relay.clone(), shutdown.child_token(), ().into());
+        let session = Arc::new(Session { relay, caller, holder: holder.clone(), stop, listening });
+        tasks.spawn(holder.unless_evicted(session.converse(socket, tls.clone())));
     }
     drop(listener);
     tasks.close();
@@ -121,6 +118,9 @@ struct Session {
     relay: Arc<Relay>,
     caller: Caller,
     holder: Holder,
+    stop: CancellationToken,
+    /// Held by its request that waits for a word of silent homes.
+    listening: tokio::sync::Mutex<()>,
 }
 
 /// All that is kept of a request's head.
@@ -129,17 +129,15 @@ enum Errand {
     Recall(Forgotten),
     Carry(Wish),
     Grant(Arc<Line>),
+    /// The silent homes, once they are no longer these.
+    Warn(Option<SilentHomes>),
     /// A browser's preflight.
     Permit,
 }
 
 impl Session {
-    async fn converse(
-        self: Arc<Self>,
-        socket: TcpStream,
-        tls: Option<Certificate>,
-        stop: CancellationToken,
-    ) {
+    async fn converse(self: Arc<Self>, socket: TcpStream, tls: Option<Certificate>) {
+        let stop = self.stop.clone();
         // Boxed, or a handshake's state would count in the size of every connection's task.
         let greeting = Box::pin(timeout(limits::HANDSHAKE_TIME, self.greet(socket, tls)));
         let Some(Ok(Ok((socket, unread)))) = stop.run_until_cancelled(greeting).await else {
@@ -209,6 +207,9 @@ impl Session {
             ("GET", _) if let Some(number) = path.strip_prefix(api::TURN_PATH) => {
                 self.relay.cache.turns.line(number).map(Errand::Grant).ok_or(Refusal::UNKNOWN)
             }
+            ("GET", SilentHomes::PATH) => {
+                Ok(Errand::Warn(query.strip_prefix("unless=").map(SilentHomes::read)))
+            }
             ("GET" | "HEAD", _) if let Some(what) = self.relay.cache.forgotten_at(path) => {
                 Ok(Errand::Recall(what))
             }
@@ -271,6 +272,19 @@ impl Session {
             Ok(Errand::Grant(line)) => {
                 Box::pin(turns::grant(&line, &self.caller, &mut exchange)).await;
                 return;
+            }
+            Ok(Errand::Warn(known)) => {
+                // Every wallet has one open, so it counts as part of its connection, which has one at a time.
+                if let Some((known, Ok(_only))) = known.map(|it| (it, self.listening.try_lock())) {
+                    drop(place);
+                    holder.may_pay(false);
+                    tokio::select! {
+                        () = Box::pin(self.relay.cache.lookout.change_from(&known)) => {}
+                        () = Box::pin(self.stop.cancelled()) => {}
+                        () = exchange.hung_up() => return,
+                    }
+                }
+                self.relay.cache.lookout.page()
             }
             Ok(Errand::Recall(what)) => {
                 let recall = async {

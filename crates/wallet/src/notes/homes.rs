@@ -1,9 +1,10 @@
 //! Following the signed list of homes, and working out which of them this wallet can use (F16).
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use quietmeter_protocol::HomeList;
 use quietmeter_protocol::api::HOMES_PATH;
+use quietmeter_protocol::{HomeList, ListedHome};
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::purses::Homes;
 use quietmeter_wallet_core::stored::State;
@@ -11,6 +12,7 @@ use quietmeter_wallet_core::stored::State;
 use crate::home::Home;
 use crate::limits;
 use crate::net::way::Way;
+use crate::platform::sleep;
 
 /// A home is of use only by a relay in its region. By any other its claim would travel far.
 pub(super) fn usable(list: &HomeList, way: &Way) -> Homes {
@@ -43,6 +45,29 @@ impl Home {
             async { self.state.snapshot().await.is_ok_and(|it| it.homes.open().next().is_some()) };
         if self.gateways.way().is_ok_and(has_regions) || knows_one.await {
             let _ = self.fetch_homes().await;
+        }
+    }
+
+    /// Listens for homes that fall silent, once there are any. Such a one is likely to close, so the list is fetched
+    /// more often meanwhile.
+    pub(crate) async fn watch_homes(&self) -> Infallible {
+        let has_one = async |is_such: &(dyn Fn(&ListedHome) -> bool + Sync)| {
+            self.state.snapshot().await.is_ok_and(|it| it.homes.open().any(is_such))
+        };
+        while !has_one(&|_| true).await {
+            sleep(limits::UPKEEP_PERIOD).await;
+        }
+        let follow = async {
+            loop {
+                sleep(limits::HEAD_PERIOD.mul_f64(rand::random_range(0.25..0.75))).await;
+                if has_one(&|home| self.gateways.has_heard_of(home.name)).await {
+                    self.follow_homes().await;
+                }
+            }
+        };
+        tokio::select! {
+            never = self.gateways.keep_lookout() => never,
+            never = follow => never,
         }
     }
 

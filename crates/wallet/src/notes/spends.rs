@@ -24,7 +24,8 @@ pub(crate) async fn prove<'a>(
     let (ticket, purpose) = (draft.funds.ticket(), draft.purpose.into());
     let generation = (state.generation() > 0).then_some(draft.generation);
     let listed = draft.funds.home().try_into().ok().and_then(|name| state.homes.get(name));
-    let region = listed.map(|home| home.region.clone());
+    // Any gateway bars a closed home's tickets, and its own region may be gone.
+    let region = listed.filter(|home| !home.is_closed).map(|home| home.region.clone());
     // Gateways would call a home that was never listed unavailable for ever.
     if job.keys.are_a_visitors() && draft.funds.home() != 0 && listed.is_none() {
         let homes = Box::pin(home.fetch_homes()).await?;

@@ -29,6 +29,7 @@ pub(crate) async fn run(wallet: &Wallet) -> Infallible {
     tokio::select! {
         never = follow_schedule(wallet) => never,
         never = keep_up(wallet) => never,
+        never = wallet.home.watch_homes() => never,
         never = keep_reading(wallet) => never,
         never = load_the_key(wallet) => never,
         never = goals::keep_warm(wallet, |outcome| complain(wallet, &mut complaint, outcome)) => never,

@@ -178,8 +178,8 @@ impl<'a> Payer<'a> {
         self.patience.has_met_a_home |= matches!(&signed, Ok(Some(it)) if it.region.is_some());
         let signed = signed.map(|it| it.map(|it| Signed { room: self.room.clone(), ..it }));
         let turn = self.turn.as_ref().filter(|it| !it.is_used());
-        let repeats = (self.check.clone(), !self.only_answers);
-        offer_with(signed, held.fee, self.guest.as_ref(), IfRunning::Wait, repeats, turn).await
+        let check = self.check.clone();
+        offer_with(signed, held.fee, self.guest.as_ref(), IfRunning::Wait, check, turn).await
     }
 
     /// Whether the ticket says that the caller had left before any backend was called: the charge is

@@ -45,17 +45,16 @@ pub(crate) async fn offer(
     guest: Option<&Guest>,
     if_running: IfRunning,
 ) -> Outcome {
-    offer_with(signed, fee, guest, if_running, (None, false), None).await
+    offer_with(signed, fee, guest, if_running, None, None).await
 }
 
-/// The same. With a `check`, a long outage leaves the answer to the call's repeat. One that `may_act`
-/// must not run twice.
+/// The same. With a `check`, a long outage leaves the answer to the call's repeat.
 pub(crate) async fn offer_with(
     signed: Result<Option<Signed<'_>>>,
     fee: Money,
     guest: Option<&Guest>,
     if_running: IfRunning,
-    (check, may_act): (Option<ClaimCheck>, bool),
+    check: Option<ClaimCheck>,
     turn: Option<&Turn>,
 ) -> Outcome {
     let signed = match signed {
@@ -72,7 +71,6 @@ pub(crate) async fn offer_with(
         turn,
         is_a_call: sent.purpose.is_call(),
         is_a_payout: sent.purpose == Purpose::Payout,
-        may_act,
         is_first: *is_first,
         steps_aside: if_running == IfRunning::StepAside,
     };
