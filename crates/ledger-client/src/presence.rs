@@ -49,12 +49,14 @@ impl LedgerClient {
     /// Tells every ledger node of the homes that are `unreached`, until that gives `None`. Gateways only.
     pub async fn report_homes(self, unreached: impl Fn() -> Option<BTreeSet<Home>>) {
         while let Some(homes) = unreached() {
-            if !homes.is_empty() {
-                let (request, nodes) =
-                    (Request::Unreached(*PROCESS, homes), self.members.connections());
-                join_all(nodes.iter().map(|node| attempt(node, &request, PRESENCE_EVERY))).await;
+            if homes.is_empty() {
+                sleep(PRESENCE_EVERY / 5).await;
+                continue;
             }
-            sleep(PRESENCE_EVERY).await;
+            let (request, nodes) =
+                (Request::Unreached(*PROCESS, homes), self.members.connections());
+            let told = join_all(nodes.iter().map(|node| attempt(node, &request, PRESENCE_EVERY)));
+            tokio::join!(told, sleep(PRESENCE_EVERY));
         }
     }
 

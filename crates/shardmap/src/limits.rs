@@ -65,6 +65,8 @@ pub const HOMES_PER_REGION: usize = 3;
 pub const HOME_CLOSES_AFTER: Duration = Duration::from_secs(10);
 pub const HOME_RETURNS_AFTER: Duration = Duration::from_secs(600);
 pub const HOME_DOUBLINGS: u32 = 7;
+/// A home closes this soon if its whole region is silent, and most gateways miss it too.
+pub const REGION_LOST_AFTER: Duration = Duration::from_millis(2500);
 /// A home is reshaped once a new one would have so many times its shards.
 pub const HOME_OUTGROWN: usize = 4;
 /// The epochs for which a home stays open beside its successor.

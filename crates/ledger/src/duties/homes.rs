@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use metrics::{counter, gauge};
 use quietmeter_ledger_core::state::{Change, Outcome, State};
-use quietmeter_shardmap::limits::SILENCE;
+use quietmeter_shardmap::limits::{HOME_CLOSES_AFTER, SILENCE};
 use quietmeter_shardmap::{Command, Founder, Liveness, Silences};
 
 use crate::duties::controller::liveness;
@@ -12,12 +12,17 @@ use crate::limits::CONTROL_EVERY;
 use crate::node::Node;
 use crate::raft::replica::Replica;
 
+/// Gateways complain once a second, so this takes two complaints in a row.
+const MISSED_FOR: Duration = Duration::from_millis(500);
+
 /// Every node keeps count, since a lost region may take the leader with it. Only the leader acts.
 pub async fn tend(node: &Node, replica: &Replica) {
     let (mut founder, mut silences) = (Founder::default(), Silences::default());
     let mut last_round = Instant::now();
     loop {
-        tokio::time::sleep(CONTROL_EVERY).await;
+        // Calls are stuck meanwhile, and a round that waits for a lost member has taken its time already.
+        let is_urgent = !node.attendance.unreached_homes(Duration::ZERO).is_empty();
+        tokio::time::sleep(if is_urgent { CONTROL_EVERY / 5 } else { CONTROL_EVERY }).await;
         let passed = std::mem::replace(&mut last_round, Instant::now()).elapsed();
         let is_listening = replica.was_current_within(SILENCE) && passed <= replica.paced(SILENCE);
         let now = silences.listened(if is_listening { passed } else { Duration::ZERO });
@@ -43,7 +48,9 @@ async fn round(
 ) {
     let state = &replica.applied().state;
     let mut commands = founder.plan(&state.map, liveness, are_wanted(state), now);
-    let unreached = node.attendance.unreached_homes();
+    let mut unreached = node.attendance.unreached_homes(MISSED_FOR);
+    unreached.retain(|home| founder.has_lost_its_region(&state.map, liveness, *home, now));
+    unreached.extend(node.attendance.unreached_homes(HOME_CLOSES_AFTER));
     let useless = state.map.homes().map(|(name, _)| name).filter(|it| unreached.contains(it));
     for closing in useless.map(Command::CloseHome) {
         commands.extend((!commands.contains(&closing)).then_some(closing));

@@ -1,12 +1,12 @@
 //! H7: the homes that gateways say they cannot reach. No clock is involved, and nothing is stored.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quietmeter_ledger_client::Presences;
 use quietmeter_protocol::{Home, HomeList};
-use quietmeter_shardmap::limits::{HOME_CLOSES_AFTER, SILENCE};
+use quietmeter_shardmap::limits::SILENCE;
 use quietmeter_shardmap::majority;
 
 use crate::limits::PROCESSES_PER_GATEWAY;
@@ -40,15 +40,16 @@ impl Complaints {
         }
     }
 
-    /// Those that most gateways have named for long enough, each by most of its `running` processes. A
+    /// Those that most gateways have named for so `long`, each by most of its `running` processes. A
     /// name has one say, or whoever stole one bundle could close every home.
-    pub fn upheld(&self, running: &Presences, now: Instant) -> Vec<Home> {
+    pub fn upheld(&self, running: &Presences, long: Duration, now: Instant) -> Vec<Home> {
         let (all, mut named) = (self.0.lock(), BTreeMap::<_, Vec<_>>::new());
         for (gateway, process) in running.keys() {
             let complaint = all.get(gateway).and_then(|it| it.get(process));
-            let homes = complaint.filter(|it| it.stands(now)).into_iter().flat_map(|it| {
-                it.homes.iter().filter(|(_, since)| it.last >= **since + HOME_CLOSES_AFTER)
-            });
+            let homes = complaint
+                .filter(|it| it.stands(now))
+                .into_iter()
+                .flat_map(|it| it.homes.iter().filter(|(_, since)| it.last >= **since + long));
             named.entry(gateway).or_default().push(homes.map(|(home, _)| *home).collect());
         }
         in_most(named.into_values().map(in_most).collect())
@@ -64,7 +65,7 @@ fn in_most(lists: Vec<Vec<Home>>) -> Vec<Home> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use quietmeter_shardmap::limits::HOME_CLOSES_AFTER;
 
     use super::*;
 
@@ -81,7 +82,7 @@ mod tests {
                 now += Duration::from_secs(1);
                 processes.iter().for_each(|it| complaints.note(it.0, it.1, [home].into(), now));
             }
-            complaints.upheld(&running, now) == [home]
+            complaints.upheld(&running, HOME_CLOSES_AFTER, now) == [home]
         }
     }
 

@@ -1,7 +1,7 @@
 //! The processes of gateways that have called this ledger node lately. Nothing here is stored.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quietmeter_ledger_client::{Presence, Presences};
@@ -35,9 +35,9 @@ impl Attendance {
         }
     }
 
-    /// H7: the homes that most gateways cannot reach.
-    pub fn unreached_homes(&self) -> Vec<Home> {
-        self.complaints.upheld(&self.list(), Instant::now())
+    /// H7: the homes that most gateways have missed for so `long`.
+    pub fn unreached_homes(&self, long: Duration) -> Vec<Home> {
+        self.complaints.upheld(&self.list(), long, Instant::now())
     }
 
     /// One that has not called since another of its name began is taken to have restarted as that.

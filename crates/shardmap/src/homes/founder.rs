@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use quietmeter_protocol::Home;
+
 use super::{Site, shards_for};
 use crate::limits::{
     HOME_CLOSES_AFTER, HOME_DOUBLINGS, HOME_OUTGROWN, HOME_REGIONS, HOME_RETIRES_AFTER,
-    HOME_RETURNS_AFTER,
+    HOME_RETURNS_AFTER, REGION_LOST_AFTER,
 };
-use crate::{Command, Duty, Liveness, NodeId, Seat, Shard, ShardId, ShardMap, majority};
+use crate::{Command, Duty, HomeState, Liveness, NodeId, Seat, Shard, ShardId, ShardMap, majority};
 
 /// How long the ledger waits before it acts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +97,24 @@ impl Founder {
             }
         }
         commands
+    }
+
+    /// Whether a `home` that most gateways miss just now should close without the usual wait. Calls are stuck until it
+    /// does. The ledger alone cannot tell so soon, since nodes that watched through the lost region are silent too.
+    pub fn has_lost_its_region(
+        &self,
+        map: &ShardMap,
+        liveness: &Liveness,
+        home: Home,
+        now: Duration,
+    ) -> bool {
+        let HomeState::Open(site) = map.home(home) else { return false };
+        let is_silent =
+            |node| liveness.silent.get(&node).is_some_and(|it| *it >= REGION_LOST_AFTER);
+        let is_lost = |region: &str| map.hosts(region).into_iter().all(is_silent);
+        // A stall of the ledger, or of the network, silences more than one.
+        let lost = Vec::from_iter(regions(map).into_iter().filter(|it| is_lost(it)));
+        self.outage.is_none_or(|at| now >= at + self.patience.close_after) && lost == [&site.region]
     }
 
     fn is_over(&self, map: &ShardMap, liveness: &Liveness, site: &Site, now: Duration) -> bool {

@@ -137,6 +137,26 @@ fn a_home_outlasts_one_node_closes_without_two_and_returns_later_each_time() {
 }
 
 #[test]
+fn a_home_that_gateways_miss_closes_in_three_seconds_only_if_just_its_whole_region_is_silent() {
+    let is_lost_after = |outage: u64, silent: &[u32], seconds| {
+        let mut cluster = Cluster::of(9, 3);
+        cluster.run(1);
+        cluster.silence(&Vec::from_iter(0..9));
+        cluster.run(outage);
+        cluster.silence(silent);
+        cluster.run(seconds);
+        let Cluster { founder, map, liveness, now, .. } = &cluster;
+        founder.has_lost_its_region(map, liveness, map.home_of("r0"), *now)
+    };
+    assert!(!is_lost_after(0, &[0, 3, 6], 2) && is_lost_after(0, &[0, 3, 6], 3));
+    assert!(is_lost_after(0, &[0, 1, 3, 6], 3), "another's node watched through that region");
+    for silent in [&[0, 3][..], &[1, 4, 7], &[0, 3, 6, 1, 4, 7]] {
+        assert!(!is_lost_after(0, silent, 3), "{silent:?}");
+    }
+    assert!(!is_lost_after(5, &[0, 3, 6], 9), "after an outage, regions come back one by one");
+}
+
+#[test]
 fn a_ledger_that_hears_no_region_closes_only_the_home_that_stays_silent_afterwards() {
     let mut cluster = Cluster::of(9, 3);
     cluster.run(1);
