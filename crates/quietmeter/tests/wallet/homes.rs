@@ -26,7 +26,7 @@ pub async fn until_open(testbed: &Testbed, count: usize) -> Result<HomeList> {
 }
 
 /// The spends with homes that took one of these `turns` at a gateway.
-async fn spends_at(testbed: &Testbed, gateway: usize, turns: &[&str]) -> Result<f64> {
+pub async fn spends_at(testbed: &Testbed, gateway: usize, turns: &[&str]) -> Result<f64> {
     let mut sum = 0.0;
     for turn in turns {
         let name = format!("quietmeter_gateway_home_spends_total{{turn=\"{turn}\"}}");

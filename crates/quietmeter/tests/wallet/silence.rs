@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use quietmeter::local::{Shape, Signal};
-use quietmeter_deploy::NodeRole;
+use quietmeter::local::{Program, Shape, Signal};
+use quietmeter_deploy::{NodeRole, OutsideRelay, Topology};
+use quietmeter_protocol::SilentHomes;
 use quietmeter_wallet::Options;
+use tokio_util::task::AbortOnDropHandle;
 
+use super::homes::{spends_at, until_open};
 use super::line::Line;
+use super::stand_in::{Act, StandIn};
 use super::*;
 
 const CALLS: u64 = 8;
@@ -95,14 +99,113 @@ async fn calls_go_round_a_frozen_gateway_and_run_once_when_it_thaws() -> Result<
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn no_job_leaves_for_a_home_whose_region_is_silent() -> Result<()> {
+async fn jobs_reach_a_home_whose_only_relay_is_silent_by_another_region() -> Result<()> {
     let mut testbed = common::start(Shape::default().with_homes()).await;
-    super::homes::until_open(&testbed, 3).await?;
+    until_open(&testbed, 3).await?;
     testbed.wallet("w", "20").await?;
     let fault = |testbed: &mut Testbed, is_on| {
         testbed.process("relay-1").signal(if is_on { Signal::STOP } else { Signal::CONT });
     };
     is_passed_unsearched(&mut testbed, fault).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_relay_names_a_silent_home_and_a_request_waits_for_that() -> Result<()> {
+    let mut testbed = common::start(Shape::default().with_homes()).await;
+    let list = until_open(&testbed, 3).await?;
+    let home = list.open().find(|it| it.region == "r1").expect("each region has one").name;
+    let relays = testbed.urls(NodeRole::Relay);
+    let listen = async |relay: &String| {
+        let mut known = SilentHomes::default();
+        // A slow machine may have other homes named meanwhile.
+        while !known.0.contains(&home) {
+            let reply = fetch::get(&format!("{relay}{}?unless={known}", SilentHomes::PATH)).await;
+            let Ok(reply) = reply else { continue };
+            known = SilentHomes::read(str::from_utf8(reply.body())?);
+        }
+        anyhow::Ok(())
+    };
+    let freeze = async {
+        ["store-1", "store-4"].map(|name| testbed.process(name).signal(Signal::STOP));
+    };
+    let heard = try_join_all(relays.iter().map(listen));
+    tokio::join!(biased; tokio::time::timeout(quietmeter_testkit::PATIENCE, heard), freeze).0??;
+    Ok(())
+}
+
+/// Has a `relay` give this word on silent homes.
+fn says(relay: &StandIn, word: &str) {
+    let (unchanged, word) = (format!("unless={word}"), Bytes::from(word.to_owned()));
+    relay.rule(move |request| match request.uri() {
+        it if it.path() != SilentHomes::PATH => Act::Pass,
+        it if it.query() == Some(&unchanged) => Act::Late(Duration::from_secs(1), word.clone()),
+        _ => Act::Reply(200, word.clone()),
+    });
+}
+
+/// The queries of the requests for that word since the last time. A spend's own question has none.
+fn queries(relay: &StandIn) -> Vec<Option<String>> {
+    let targets = relay.take().into_iter().map(|seen| seen.request.uri().clone());
+    targets
+        .filter(|it| it.path() == SilentHomes::PATH)
+        .map(|it| it.query().map(Into::into))
+        .collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_asks_first_only_for_a_named_home_and_believes_only_that_homes_relay() -> Result<()>
+{
+    let mut relays = Vec::new();
+    let list_stand_ins = |topology: &mut Topology| {
+        for node in Vec::from_iter(topology.with_role(NodeRole::Relay).cloned()) {
+            let start = || tokio::runtime::Handle::current().block_on(StandIn::to(&node.url()));
+            let relay = tokio::task::block_in_place(start).expect("it can listen");
+            let (url, operator, region) = (relay.url.clone(), "a test".into(), Some(node.region));
+            topology.relays.push(OutsideRelay { url, operator, run_by_provider: false, region });
+            says(&relay, "");
+            relays.push(relay);
+        }
+    };
+    let program = Program::at(env!("CARGO_BIN_EXE_quietmeter"));
+    let testbed =
+        Testbed::start_with(program, Shape::default().with_homes(), list_stand_ins).await?;
+    let list = until_open(&testbed, 3).await?;
+    let home = u64::from(list.open().find(|it| it.region == "r1").expect("it has one").name);
+    testbed.wallet("w", "20").await?;
+    let flags = relays.iter().flat_map(|it| ["--relay", &it.url]);
+    Cli(testbed.scratch("w")).run(&Vec::from_iter(["gateways"].into_iter().chain(flags))).await?;
+    let wallet = Wallet::open(&testbed.scratch("w"))?;
+    let warm = wallet.clone();
+    let _warm = AbortOnDropHandle::new(tokio::spawn(async move { warm.keep_warm().await }));
+
+    let started_there = async || spends_at(&testbed, 1, &["early", "waited"]).await;
+    let pay_there = async || {
+        let before = started_there().await?;
+        eventually("a call starts at that home", async || {
+            crowd(&wallet, "").await?;
+            Ok((started_there().await? > before).then_some(()))
+        })
+        .await
+    };
+    pay_there().await?;
+    assert!(relays.iter().flat_map(queries).all(|it| it.is_some()), "a call asked for no reason");
+
+    [0, 2].map(|at| says(&relays[at], &home.to_string()));
+    let heard = Some(format!("unless={home}"));
+    let is_heard = || relays.iter().any(|it| queries(it).contains(&heard));
+    eventually("the wallet has heard", async || Ok(is_heard().then_some(()))).await?;
+    pay_there().await?;
+    assert!(queries(&relays[1]).contains(&None), "no call asked first");
+
+    says(&relays[1], &home.to_string());
+    let before = started_there().await?;
+    eventually("a call has been turned away", async || {
+        crowd(&wallet, "").await?;
+        Ok(queries(&relays[1]).contains(&None).then_some(()))
+    })
+    .await?;
+    assert_eq!(started_there().await?, before);
+    assert_books_balance(&testbed, &wallet).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
