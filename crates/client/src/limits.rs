@@ -47,6 +47,9 @@ pub const FREEING_PIECES: usize = 1 << 17;
 /// A wallet is idle once it has made no call for so long, or none at all in the second time.
 pub const CALLING_TIME: Duration = Duration::from_secs(600);
 pub const FIRST_CALL_TIME: Duration = Duration::from_secs(60);
+/// A wallet whose relays lie in so many regions connects to so many of them before its first call.
+pub const GREETED_REGIONS: usize = 4;
+pub const GREETED_RELAYS: usize = 24;
 /// Connections to one relay over which calls are spread. More are opened only when those have no stream left.
 pub const RELAY_CONNECTIONS: usize = 4;
 /// The requests on one of them, unless the relay allows fewer.

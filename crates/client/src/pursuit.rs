@@ -22,7 +22,7 @@ use quietmeter_protocol::api::{
     ANSWER_HEADER, AWAIT_PATH, Code, GATEWAY_HEADER, RESUME_HEADER, RESUME_PATH, STOP_PATH,
     URGENT_HEADER,
 };
-use quietmeter_protocol::{Epoch, GatewayName, RESUME_TIME, RefundTicket, Resume, Sector};
+use quietmeter_protocol::{Epoch, GatewayName, Home, RESUME_TIME, RefundTicket, Resume, Sector};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc, watch};
@@ -54,6 +54,7 @@ pub trait Payment: Send + Sync {
     fn sought(&self) -> (Sought, Epoch);
     /// That of its ticket's home, if it has one.
     fn region(&self) -> Option<&str>;
+    fn home(&self) -> Home;
     /// Whether the `ticket` is this very spend's, and charges for a run.
     fn has_paid_for_a_run(&self, ticket: &RefundTicket) -> bool;
     /// Whether another call is waiting for money that this one holds.
@@ -649,13 +650,18 @@ impl Call {
             true => hidden_time(bytes),
             false => upload_time(bytes.saturating_sub(limits::LARGE_UPLOAD), limits::SLOW_UPLOAD),
         };
-        if self.hedges.lock().0 == limits::HEDGES {
-            return pending().await;
-        }
+        let (gateways, region) = (&self.client.gateways, payment.region());
+        let may_hedge = self.hedges.lock().0 < limits::HEDGES;
+        let way_out = async {
+            let region = region.filter(|it| hop.is_in(it))?;
+            Some(gateways.way_out(payment.home(), region, self.sector).await)
+        };
         let next = tokio::select! {
             biased;
-            () = is_let_down => hop.clone(),
-            other = self.client.gateways.way_round(line, upload, (payment.region(), self.sector)) => other,
+            () = is_let_down, if may_hedge => hop.clone(),
+            other = gateways.way_round(line, upload, (region, self.sector)), if may_hedge => other,
+            Some(other) = way_out => other,
+            else => return pending().await,
         };
         let mut hedges = self.hedges.lock();
         *hedges = (hedges.0 + 1, Some(next));

@@ -1,10 +1,13 @@
 //! H7: the homes at which a claim could only fail just now.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use quietmeter_protocol::Home;
 use quietmeter_shardmap::{HomeState, NodeId, Shard, ShardId, ShardMap};
 use quietmeter_store_core::{Coordinator, HomeKey, Tick};
+
+use crate::limits::{LATE, OVERDUE};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SilentHomes {
@@ -14,6 +17,7 @@ pub struct SilentHomes {
     pub(crate) closing: BTreeSet<Home>,
     /// Those whose first shard has only just stopped answering, if not for longer. That is too soon to refuse a spend.
     hushed: BTreeSet<Home>,
+    /// Most homes are hushed, so the fault is likely the gateway's own.
     hears_few: bool,
     /// Most spread shards are out of reach too, so the fault is no home's.
     is_cut_off: bool,
@@ -35,26 +39,32 @@ impl SilentHomes {
     /// Those that the ledger should hear of.
     pub fn to_report(&self) -> BTreeSet<Home> {
         let hushed = self.hushed.iter().copied().filter(|_| !self.hears_few);
-        let homes = self.shards.iter().map(|shard| shard.home()).chain(hushed);
-        homes.filter(|_| !self.is_cut_off).collect()
+        self.out_of_reach().into_iter().chain(hushed).filter(|_| !self.is_cut_off).collect()
+    }
+
+    fn out_of_reach(&self) -> BTreeSet<Home> {
+        self.shards.iter().map(|shard| shard.home()).collect()
     }
 
     /// H11: the text for relays, if wallets should keep away from any.
     pub fn word(&self) -> Option<String> {
-        let homes = quietmeter_protocol::SilentHomes(&self.hushed | &self.closing);
+        let homes = quietmeter_protocol::SilentHomes(
+            &(&self.hushed | &self.closing) | &self.out_of_reach(),
+        );
         (!homes.0.is_empty()).then(|| homes.to_string())
     }
 
-    /// It will `hail` a few nodes of each home, and so learn whether they are overdue.
+    /// It will `hail` one node of each home to learn how late that is, and the rest of its shard only if it is.
     pub(crate) fn of(
         coordinator: &mut Coordinator,
         map: &ShardMap,
         now: Tick,
-        mut hail: impl FnMut(NodeId) -> bool,
+        mut hail: impl FnMut(NodeId) -> Duration,
     ) -> Self {
         let open = Vec::from_iter(map.homes().filter(|(_, site)| site.is_open()));
         let mut is_hushed = |(_, shard): (_, &Shard)| {
-            shard.nodes().filter(|node| !hail(*node)).count() < shard.majority()
+            shard.nodes().next().is_some_and(|first| hail(first) > LATE)
+                && shard.nodes().filter(|node| hail(*node) < OVERDUE).count() < shard.majority()
         };
         let hushed = open.iter().filter(|(_, site)| site.shards().take(1).any(&mut is_hushed));
         let mut hushed = BTreeSet::from_iter(hushed.map(|(name, _)| *name));

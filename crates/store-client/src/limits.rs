@@ -35,3 +35,6 @@ pub const ROLL_CALL_GAP: Duration = Duration::from_secs(1);
 pub const ROLL_CALL_TIME: Duration = Duration::from_secs(10);
 /// How often the client looks which homes are silent.
 pub const HOMES_GAP: Duration = Duration::from_millis(100);
+/// Once one node's pong is so late, its shard's others are pinged too. A majority that is overdue names the home (H11).
+pub const LATE: Duration = Duration::from_millis(30);
+pub const OVERDUE: Duration = Duration::from_millis(200);

@@ -8,8 +8,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::limits::{
-    DOUBTED_PONG_TIMEOUT, FIRST_PING_GAP, HAIL_GAP, HAIL_MARGIN, LATE_PING_GAP, LATE_PONG,
-    PINGS_KEPT, PONG_TIMEOUT, SILENCE,
+    DOUBTED_PONG_TIMEOUT, FIRST_PING_GAP, HAIL_GAP, LATE_PING_GAP, LATE_PONG, PINGS_KEPT,
+    PONG_TIMEOUT, SILENCE,
 };
 
 pub struct Health {
@@ -69,12 +69,12 @@ impl Health {
         true
     }
 
-    /// For a node whose silence must show within a moment. Has it pinged once it has been quiet, and says whether
-    /// that ping is overdue.
-    pub fn hail(&mut self, now: Instant) -> bool {
+    /// For a node whose silence must show within a moment. Has it pinged once it has been quiet, and says by how
+    /// much its pong is late.
+    pub fn hail(&mut self, now: Instant) -> Duration {
         self.next_ping = self.next_ping.min(self.heard + HAIL_GAP);
-        let patience = self.round_trip() + HAIL_MARGIN;
-        self.pinged.is_some_and(|pinged| now >= pinged.max(self.heard) + patience)
+        let due = self.pinged.map_or(now, |pinged| pinged.max(self.heard) + self.round_trip());
+        now.saturating_duration_since(due)
     }
 
     pub fn is_dead(&self, now: Instant) -> bool {
@@ -154,17 +154,17 @@ mod tests {
     }
 
     #[test]
-    fn a_node_that_is_hailed_is_pinged_only_when_quiet_and_overdue_only_while_it_stays_so() {
+    fn a_node_that_is_hailed_is_pinged_only_when_quiet_and_late_only_while_it_stays_so() {
         let start = Instant::now();
         let mut health = measured(start);
         health.next_ping = start + LAST_PING_GAP;
-        assert!(!health.hail(start) && !health.start_ping(start, false));
+        assert!(health.hail(start).is_zero() && !health.start_ping(start, false));
         let pinged = start + HAIL_GAP;
-        assert!(!health.hail(pinged) && health.start_ping(pinged, false));
-        let late = pinged + TRIP + HAIL_MARGIN;
-        assert!(!health.hail(late - TRIP) && health.hail(late));
+        assert!(health.hail(pinged).is_zero() && health.start_ping(pinged, false));
+        let late = pinged + 3 * TRIP;
+        assert_eq!(health.hail(late), 2 * TRIP);
         health.on_message(late);
-        assert!(!health.hail(late));
+        assert!(health.hail(late).is_zero());
     }
 
     #[test]

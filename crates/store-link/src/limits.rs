@@ -10,9 +10,8 @@ pub const FIRST_PING_GAP: Duration = Duration::from_millis(100);
 pub const LAST_PING_GAP: Duration = Duration::from_secs(12);
 /// A link in use is pinged after this much silence.
 pub const SILENCE: Duration = Duration::from_millis(500);
-/// A node that is hailed is pinged after this much, and overdue once its pong is this much later than usual.
+/// A node that is hailed is pinged after this much.
 pub const HAIL_GAP: Duration = Duration::from_millis(100);
-pub const HAIL_MARGIN: Duration = Duration::from_millis(250);
 /// A link that stays silent this long after a ping is dead.
 pub const PONG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same once its node has started again. A new dial must fit into the 3 s that the node waits (S28).

@@ -134,15 +134,17 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
         self.peers.get(node.0 as usize)?.as_ref()?.version
     }
 
-    /// Whether `node` is out of reach, or late for a ping. Call it often, and it knows within half a second.
-    pub fn hail(&mut self, now: Instant, node: NodeId) -> bool {
-        let Some(peer) = self.peer(node) else { return false };
-        let Some(open) = &mut peer.open else { return peer.told.is_some() };
-        let is_overdue = open.health.hail(now);
+    /// By how much `node` is late for a ping, without end if it is out of reach. Call it often.
+    pub fn hail(&mut self, now: Instant, node: NodeId) -> Duration {
+        let Some(peer) = self.peer(node).filter(|it| it.told.is_some()) else {
+            return Duration::ZERO;
+        };
+        let Some(open) = &mut peer.open else { return Duration::MAX };
+        let lateness = open.health.hail(now);
         if open.ping_if_due(now, false) {
             self.next_check = self.next_check.min(now + BUSY_CHECK);
         }
-        is_overdue
+        lateness
     }
 
     pub fn links_down(&self) -> usize {

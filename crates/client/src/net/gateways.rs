@@ -50,6 +50,7 @@ pub struct Gateways {
     opened_at: Millis,
     /// When the last paid call began.
     called_at: Mutex<Option<Millis>>,
+    expected_at: Mutex<Option<Millis>>,
     pub(crate) options: Options,
 }
 
@@ -216,6 +217,7 @@ impl Gateways {
             lookout: Mutex::default(),
             opened_at: now(),
             called_at: Mutex::default(),
+            expected_at: Mutex::default(),
             way,
             sealing,
             list_fetched,
@@ -266,6 +268,19 @@ impl Gateways {
             pools.enumerate().for_each(|(place, pool)| pool.keep(usize::from(place < POSTS)));
         }
         Ok(Round::new(hops))
+    }
+
+    /// For a wallet that is about to pay after a pause. Its first spends follow each other, each by a relay of chance, and
+    /// would each wait for a far handshake. So it connects to those relays now, side by side. None is favoured for that.
+    pub fn expect_a_call(&self) {
+        let last = self.expected_at.lock().replace(now());
+        if cfg!(unix) && last.is_none_or(|at| elapsed(at, now()) > limits::CALLING_TIME) {
+            for pool in self.way().iter().flat_map(|it| it.to_greet()).filter_map(|it| it.relay) {
+                tokio::spawn(
+                    async move { _ = timeout(limits::CONNECT_TIME, pool.connection(0)).await },
+                );
+            }
+        }
     }
 
     pub(crate) fn note_a_call(&self) {

@@ -53,6 +53,23 @@ impl Gateways {
         relay.filter(|_| may_leave(home, word.as_ref())).map_or(Passage::Shut, Passage::By)
     }
 
+    /// For an offer that has left by a relay in the `region` of its `home`. Ends if that home is named and its region
+    /// does not deny it, with a relay elsewhere. A gateway there keeps the spend until the home answers or has closed.
+    pub async fn way_out(&self, home: Home, region: &str, sector: Sector) -> Hop {
+        loop {
+            sleep(limits::RESUME_PACE.mul_f64(rand::random_range(0.5..1.0))).await;
+            if self.has_heard_of(home)
+                && let Passage::Shut = Box::pin(self.passage_to(home, region, sector)).await
+                && let way = self.last_way()
+                && let Some(other) =
+                    way.relays(None, sector).into_iter().find(|it| !it.is_in(region))
+            {
+                way.hops_in(region).for_each(Hop::failed);
+                return other;
+            }
+        }
+    }
+
     /// Ends if the relay of an offer that is leaving on `line` is silent while another is not, with that other.
     /// That one's answer also shows that the wallet's own line is free. No pong is expected for the `upload`'s time.
     pub async fn way_round(

@@ -1,5 +1,6 @@
 //! A route that is ready for use: its hops, and the order in which a request tries them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use crate::limits;
 use crate::net::known::Known;
 use crate::net::pulse::Peer;
 use crate::net::route::Route;
+use crate::net::sealed::any_sector;
 use crate::net::{Connector, Pool};
 use crate::platform::Instant;
 
@@ -176,6 +178,20 @@ impl Way {
         hops.filter(|it| it.relay.is_some() && it.is_hurried).collect()
     }
 
+    /// The relays that the next spends are likely to take, if those lie in many regions. A proxy's owner may pay for
+    /// each connection with a circuit.
+    pub fn to_greet(&self) -> Vec<Hop> {
+        let mut hops = self.relays(None, any_sector());
+        hops.retain(|it| it.rank == 0 && !it.connector.has_a_proxy_for(&it.address));
+        let regions = BTreeSet::from_iter(hops.iter().filter_map(|it| it.region.clone()));
+        hops.truncate(if regions.len() < limits::GREETED_REGIONS {
+            0
+        } else {
+            limits::GREETED_RELAYS
+        });
+        hops
+    }
+
     /// Each relay once, in the order in which a request tries them. With a `region`, only those in it.
     pub fn relays(&self, region: Option<&str>, sector: Sector) -> Vec<Hop> {
         let mut hops = self.in_order(Some(sector));
@@ -228,8 +244,6 @@ impl Way {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
     use crate::net::round::{Miss, Round};
     use crate::net::route::Via;
@@ -335,8 +349,22 @@ mod tests {
             let region = number as u32 / 2;
             (hops[0].region, hops[0].rank) = (Some(region.to_string().into()), region);
         }
+        assert!(way.to_greet().is_empty());
         let ranks = |hops: &[Hop]| Vec::from_iter(hops.iter().map(|it| it.rank));
         assert_eq!([ranks(&way.posts()), ranks(&way.for_polling(false)[..2])], [[0, 1], [0, 0]]);
+    }
+
+    #[test]
+    fn a_wallet_among_many_regions_greets_some_relays_and_each_alike() {
+        let urls = Vec::from_iter((0..42).map(|number| format!("http://127.0.0.1:{}", 1 + number)));
+        let mut way = way(&["http://gateway"], Via::Chosen(urls));
+        assert!(way.to_greet().is_empty());
+        for (number, hops) in way.urls.iter_mut().enumerate() {
+            hops[0].region = Some((number % 6).to_string().into());
+        }
+        assert_eq!(way.to_greet().len(), limits::GREETED_RELAYS);
+        let greeted = (0..100).flat_map(|_| way.to_greet()).map(|it| it.address.url.clone());
+        assert_eq!(BTreeSet::from_iter(greeted).len(), 42);
     }
 
     #[test]

@@ -126,7 +126,7 @@ async fn every_relay_names_a_silent_home_and_a_request_waits_for_that() -> Resul
         anyhow::Ok(())
     };
     let freeze = async {
-        ["store-1", "store-4"].map(|name| testbed.process(name).signal(Signal::STOP));
+        ["store-1", "store-4", "store-7"].map(|name| testbed.process(name).signal(Signal::STOP));
     };
     let heard = try_join_all(relays.iter().map(listen));
     tokio::join!(biased; tokio::time::timeout(quietmeter_testkit::PATIENCE, heard), freeze).0??;

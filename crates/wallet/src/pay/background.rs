@@ -26,6 +26,7 @@ pub(crate) fn until_next_fetch(now: Millis, period: Duration) -> Duration {
 
 pub(crate) async fn run(wallet: &Wallet) -> Infallible {
     let (_scheduled, mut complaint) = (wallet.ledger.schedule(), None);
+    wallet.home.gateways.expect_a_call();
     tokio::select! {
         never = follow_schedule(wallet) => never,
         never = keep_up(wallet) => never,

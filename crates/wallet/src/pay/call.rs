@@ -29,6 +29,7 @@ use crate::wallet::Wallet;
 /// The prices. The proving key is loaded while they and the heads are on their way.
 pub(crate) async fn get_ready(wallet: &Wallet) -> Result<Arc<PriceTable>> {
     let began = Instant::now();
+    wallet.home.gateways.expect_a_call();
     loop {
         match tokio::try_join!(biased; wallet.provers.load_current(), wallet.up_to_date()) {
             Err(Error::Unreachable(_)) if began.elapsed() < limits::RESTART_TIME => {
