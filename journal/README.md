@@ -72,6 +72,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Paying under an older root](falling-back.md). What a wallet does when the newest root has vanished.
 - [Transport has a crate of its own](client-crate.md), which knows nothing of money.
 - [Going round machines that fall silent](silent-machines.md). Hedges, the relay's word of a silent gateway, and a ping before a job leaves.
+- [Asking first only on suspicion](asking-first.md). Why that ping went, how wallets hear of a lost region, and closing its home sooner.
+- [Long prompts, first calls and bursts](waits-with-no-fault.md). Where their round trips go, and what was tried.
 - [How many connections a wallet keeps](connections-of-a-wallet.md), when idle and with thousands of calls open.
 - [How long a wallet makes a call wait](wallet-speed.md). Proofs are made ahead of their calls.
 - [Working ahead](wallet-ahead.md). Lanes and proofs are made ready for the calls that were lately seen.

@@ -40,7 +40,7 @@ A spend that has left for a lost region is stuck until its home closes. So it sh
 | Hold the last sealed chunk back until the pong | Not built. The chunk then takes the same further round trip |
 | Jobs never start early, so that a cancel proves that they did not run | Rejected. It costs about 90 ms at any distance, needs a new form of spend, and the job still waits for its home to close |
 | Pay for jobs from lanes that have no home | Rejected. It costs the same 90 ms, five times a near wallet's wait, and purses would need two supplies of lanes |
-| Ping first for jobs, for a region within 15 ms, and while a pong from there is late | Chosen |
+| Ping first for jobs, for a region within 15 ms, and while a pong from there is late | Chosen at first, and [then given up](asking-first.md) |
 | Suspend a home, and cancel past it | A cheat replays cancelled tickets after the heal, and they run free |
 | Pay again at once with another ticket | After a short cut both are charged |
 | Hand the home to another region | The lost one may have started that ticket |
@@ -48,7 +48,7 @@ A spend that has left for a lost region is stuck until its home closes. So it sh
 Any bytes count as the answer if they come half a round trip after the question, so a busy wallet waits only that long.
 The wallet also had a plain bug here. It counted all of a region's relays but tried only those that it did not shun, so an unsent spend could leave by another region and stick.
 
-**What is left.** A chat for a far home leaves unasked, and so can be stuck until a pong from there is late: one round trip for a busy wallet, and one chat for a quiet one.
+**What was left** is taken up in [Asking first](asking-first.md). A chat for a far home leaves unasked, and so can be stuck until a pong from there is late: one round trip for a busy wallet, and one chat for a quiet one.
 A region whose relays answer while the rest is lost is not noticed at all. A job that was under way can still end as "may have run".
 
 ## False alarms
@@ -60,3 +60,20 @@ ended as unsettled where it used to get a retryable error. A hedged offer now co
 
 The app heard after 11 to 12 s: 10 s of silence, up to a second of spread, and 1.5 s for another gateway to miss the owner. The store has refunded the call long before.
 The relay could cut such streams sooner, but a pause of one gateway would then have all its streams resume at once. So the wallet asks after 6 s, and only about an answer that was flowing.
+
+## Figures, with the ping before a job
+
+Three runs of f2ce48e3, on an EPYC without IFMA that five such clusters shared. "Before" is one run on another, loaded machine.
+
+| Longest new call | Before | Near | Default |
+|---|---|---|---|
+| A relay is frozen (before: cut) | 3.2 s | 131 to 143 ms | 530 to 591 ms |
+| A gateway is frozen | 10.9 s | 179 to 194 ms | 544 to 557 ms |
+| The nearest region is cut | 18 s | 1.6 to 2.02 s | 1.0 to 1.2 s |
+| A far region is cut | | 60 to 140 ms | **16 s** in two runs (5 and 3 calls), and 1.5 s in one |
+| No fault, half of the calls jobs: p50; p99 | | 37 to 55; 48 to 117 ms | 174 to 187; 483 to 535 ms |
+
+No new call failed, nothing ran twice, nothing unanswered was charged, and the audits were exact. Up to five answers in a scene were free. Six jobs that were under way ended as `answer_lost`.
+A dead gateway's stream was heard of within 7.9 s. An idle wallet kept two connections, and a paying one keeps one for each relay, since a favourite would mark it.
+One proxy held about 3,300 of 10,000 open calls, and with thousands open its purses merged about one lane for each call.
+Cuts of single relays and gateways, kills, long prompts, quiet crowds, TLS, lossy lines and a loaded cluster were not run.

@@ -1,0 +1,67 @@
+# Asking first only on suspicion
+
+**The problem.** A spend that has left for a lost home is stuck until that closes. So wallets [pinged first](silent-machines.md) for every job, and for every call to a near region.
+That cost a round trip when nothing had failed: p50 and p99 went from 24 and 31 ms to at least 37 and 48 near, and from 109 and 247 to 174 and 483 by default.
+It also left far chats stuck for 16 s, and could not see a region whose relays outlived it.
+
+## What cannot be had
+
+A call that began just after the loss looks, to its wallet, like one that arrived just before it. The gateway may have started that one, and no later message can say so, since the region is gone.
+So either every call waits for a word from outside its region before it starts, or the calls of the first moments are in doubt. No protocol has both. We chose no wait, and made those moments short.
+
+| Option | Outcome |
+|---|---|
+| Ping before each job, and each near call | Built, and removed. A round trip on every such call, to save two to five of them when a region is lost |
+| Hold the last sealed chunk back until the pong | Not built. A short call's last chunk then takes the same further round trip |
+| Jobs never start early | Not built. It proves their fate, for about 90 ms on each |
+| Each wallet pings each region four times a second | Rejected. Half a million running wallets would send 12 million pings a second, and the doubt would last as long |
+| Pay a stuck chat again at once, and void the first spend past the silent home | Rejected. After the heal a cheat replays the voided tickets, and they start early for nothing. A deadline in the spend would close that, but a double charge would then rest on clocks |
+| Relays ping other regions' gateways | Rejected. A relay that someone else runs may know one URL, and no regions |
+| **Gateways name silent homes, relays pass that on, and only then does a call ask** | Chosen (H11) |
+
+## The word
+
+A gateway has links to every home already, but took 2.5 s to call one dead, and an idle one 14 s. It now pings one node of each home after 100 ms of quiet, and the rest of that shard once this is late.
+Our first version pinged all three all the time. Four idle clusters then used 15% more CPU than 1e89b94a's, their switches included.
+
+The word rides on the heads, which relays fetch ten times a second. A wallet keeps one request open at each of two relays in different regions, since a near wallet's own two would be lost together.
+
+| Danger | Answer |
+|---|---|
+| A relay names every other home, to draw a wallet's calls | The word only makes a call ask that home's own relay. A liar costs a round trip |
+| One gateway with a bad link shuts a home for all | A relay needs two words in a row, and asks its gateways in turn |
+| A flickering word wakes 28,000 wallets each time | A home stays named for 10 s, and they ask again at random within a second |
+| The open requests use up a relay's 100,000 | They count with their connection, which may have one |
+| A region is cut off, and only users reach it | Its gateways hear few homes, and then name their own too |
+
+`client-core`'s model has the wallet's rule: among six regions no call asks in a calm, none leaves once the word has come, and a liar steers none. A wallet that does not listen fails it.
+
+## Closing sooner
+
+Stuck calls wait for the closing, and then 5 s for gateways to heed it. The simulator's ledger already closed homes after as little as a second, so no rule of safety changed.
+
+The ledger cannot decide alone in 3 s. Nodes that watched it through the lost region are silent for nearly as long. So the quick rule needs most gateways' complaints as well, and all store nodes of just one region silent.
+Anything else keeps its 10 s. The price is that a whole region's blip of 3 s, not 10, now costs it its home for ten minutes, and each lane there a base fee.
+
+We did not shorten the 5 s. They protect the charges of calls whose second claims are on their way.
+A reversible suspension would let both waits run side by side, and so bear a blip of 7 s. It needs a new state in the map, and was not built.
+
+## Figures
+
+Three runs each, in turn, on an EPYC without IFMA. Four clusters of `tests/fault-waits` ran side by side, on eight cores each. A *late* call is a new one that waited over 2 s.
+
+| | 1e89b94a | First version |
+|---|---|---|
+| No fault, near: p50; p99 | 24 to 27; 29 to 40 ms | 26; 32 to 34 ms |
+| No fault, default | 108 to 110; 247 to 253 ms | 110 to 112; 250 to 251 ms |
+| Nearest region cut, with the ledger's leader: late calls, of 2,600 | 150 to 224 | 6 to 8 |
+| Their longest wait; failed jobs | 17.6 to 17.8 s; 34 to 41 | 9.5 to 10.1 s; 4 to 6 |
+| Farthest region cut: late calls | 14 to 24, until 23 s after the loss | 3 to 4, until 0.5 s after |
+| Their longest wait; failed jobs | 7 to 16.6 s; 7 | 8.2 to 8.7 s; 1 to 2 |
+| A region frozen but for its relays: late calls | 33 to 43 | 7 to 12 |
+| Their longest wait; failed jobs | 16.5 to 16.8 s; 8 to 13 | 11.7 to 11.9 s; 2 to 5 |
+
+Homes closed after 3.1 to 3.6 s, and after 4.5 s with the leader gone. A time limit of ours ended half of the scenes before their audits. The others were exact.
+
+The last row's 12 s were not the closing's. The offer lay at a frozen gateway behind a relay that answered every ping, until its 10 s of silence were over.
+An unanswered offer now also leaves by another region once its home is named, and its own relays do not deny that.
