@@ -126,7 +126,9 @@ async fn every_relay_names_a_silent_home_and_a_request_waits_for_that() -> Resul
         anyhow::Ok(())
     };
     let freeze = async {
-        ["store-1", "store-4", "store-7"].map(|name| testbed.process(name).signal(Signal::STOP));
+        for name in ["store-1", "store-4", "store-7"] {
+            testbed.process(name).signal(Signal::STOP);
+        }
     };
     let heard = try_join_all(relays.iter().map(listen));
     tokio::join!(biased; tokio::time::timeout(quietmeter_testkit::PATIENCE, heard), freeze).0??;
@@ -190,7 +192,7 @@ async fn a_call_asks_first_only_for_a_named_home_and_believes_only_that_homes_re
     pay_there().await?;
     assert!(relays.iter().flat_map(queries).all(|it| it.is_some()), "a call asked for no reason");
 
-    [0, 2].map(|at| says(&relays[at], &home.to_string()));
+    [0, 2].into_iter().for_each(|at| says(&relays[at], &home.to_string()));
     let heard = Some(format!("unless={home}"));
     let is_heard = || relays.iter().any(|it| queries(it).contains(&heard));
     eventually("the wallet has heard", async || Ok(is_heard().then_some(()))).await?;
