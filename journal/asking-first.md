@@ -64,4 +64,31 @@ Three runs each, in turn, on an EPYC without IFMA. Four clusters of `tests/fault
 Homes closed after 3.1 to 3.6 s, and after 4.5 s with the leader gone. A time limit of ours ended half of the scenes before their audits. The others were exact.
 
 The last row's 12 s were not the closing's. The offer lay at a frozen gateway behind a relay that answered every ping, until its 10 s of silence were over.
-An unanswered offer now also leaves by another region once its home is named, and its own relays do not deny that.
+An unanswered offer now also leaves by another region once the home of its relay's region is named, and those relays do not deny that.
+
+### The second version
+
+It has that way out, and pings one node of each home. The machine and method were the same. With no fault it is as quick as 1e89b94a, in three runs each:
+
+| p50; p99, in ms | 1e89b94a | Second version |
+|---|---|---|
+| Near | 25 to 26; 31 to 33 | 25 to 27; 31 to 36 |
+| Default | 108 to 113; 248 to 249 | 111 to 112; 247 to 251 |
+
+Each of these scenes ran once, unless it says otherwise. No job ran twice, and nothing unanswered was charged. Each audit was exact, but for the loaded scene, which has none, and the lossy one, which was cut short before it.
+
+| Scene | Longest new call: near; default | Late calls | Failed jobs |
+|---|---|---|---|
+| A relay is cut, with prompts of 60 kB | 163; 337 ms | 0 | 0 |
+| A relay is frozen, under 20 wallets that each call once a second | 173; 248 ms | 0 | 0 |
+| A relay is killed | 40; 258 ms | 0 | 0 |
+| A store node is cut | 47; 257 ms | 0 | 0 |
+| The nearest region is cut, under those quiet wallets | 9.5; 0.6 s | 4, until 0.4 s after | 2 |
+| It is frozen, with prompts of 60 kB. One chat ran twice, and was charged once | 10.1; 10.4 s | 7, until 0.1 s after | 4 |
+| A far region is frozen but for its relays, twice | 42 ms; 8.6 and 8.9 s | 7 and 10, until 1.1 s after | 4 and 5 |
+| The nearest is cut but for its relays | 10.7; 9.7 s | **203, until 5.2 s after** | **28** |
+| No fault, on a line of 100 ms that loses 2% each way | 438; 1,246 ms | 1.03 requests a call, against 1.02 | 0 |
+| No fault, at 70% of what the gateways serve on two cores | 403; 463 ms | 1.02 requests a call | 0 |
+
+A relay that outlives its gateways takes about 1.1 s to name its home, since it must first miss them and then hear two spares. Near wallets send all their calls into that second, which accounts for the failed jobs.
+By our reading, the later calls waited for new lanes: the way out was then only for spends whose own home was named, and a draw has none. It now goes by the relay's region.

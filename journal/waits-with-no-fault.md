@@ -30,3 +30,23 @@ Each then waits for a claim in far regions, since a new purse has no home yet.
 | Connect to all relays, up to 24, while the documents are on their way | Chosen, for relays in four regions or more. No spend favours those that are connected |
 | Send the three spends by one relay | Rejected. That would link them |
 | Fetch the documents from the nearest relays | Rejected. A provider could show one region's relays a newer root or other prices, and so learn the region of each call that names them |
+
+Three runs of four wallets each, in turn, on an EPYC without IFMA. These are the runs' medians.
+
+| | 1e89b94a | With connections made ahead |
+|---|---|---|
+| The first call, by default | 2.2, 2.4 and 2.9 s | 1.8, 2.2 and 2.2 s |
+| The same, near | 1.1 to 1.2 s | 1.1 to 1.3 s |
+| Later calls, by default | 0.9 to 1.0 s | 0.8 to 1.0 s |
+
+The goal of 1.2 s is missed. A near wallet, which has no far relay at all, takes that long for its tree proof and three far claims. One spend that both enters and draws would save a third of those.
+
+## A fresh wallet's 100 calls at once
+
+Near, the p99 is 490 to 580 ms, against 510 to 620 at 1e89b94a, and the goal is 200. Each call needs a lane of its own. By the purses' rules that takes a draw and a round of splits,
+each of which waits for a far claim and a far settlement. The hundred proofs take 400 ms of CPU besides. Opening a hundred lanes ahead would cost fees to wallets that never burst, and was not built.
+
+## 2,000 calls a second from one proxy
+
+A call took about 4 ms of the proxy's CPU, on a machine with IFMA that was overloaded eightfold. By `perf`, at least 53% of that is the proof and the seal, 9% the kernel, 5% Tokio and HTTP, and 3% the client's own code.
+Four cores allow 2 ms, so no change to the transport can reach the goal. None was tried.

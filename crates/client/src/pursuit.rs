@@ -22,7 +22,7 @@ use quietmeter_protocol::api::{
     ANSWER_HEADER, AWAIT_PATH, Code, GATEWAY_HEADER, RESUME_HEADER, RESUME_PATH, STOP_PATH,
     URGENT_HEADER,
 };
-use quietmeter_protocol::{Epoch, GatewayName, Home, RESUME_TIME, RefundTicket, Resume, Sector};
+use quietmeter_protocol::{Epoch, GatewayName, RESUME_TIME, RefundTicket, Resume, Sector};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc, watch};
@@ -54,7 +54,6 @@ pub trait Payment: Send + Sync {
     fn sought(&self) -> (Sought, Epoch);
     /// That of its ticket's home, if it has one.
     fn region(&self) -> Option<&str>;
-    fn home(&self) -> Home;
     /// Whether the `ticket` is this very spend's, and charges for a run.
     fn has_paid_for_a_run(&self, ticket: &RefundTicket) -> bool;
     /// Whether another call is waiting for money that this one holds.
@@ -652,10 +651,7 @@ impl Call {
         };
         let (gateways, region) = (&self.client.gateways, payment.region());
         let may_hedge = self.hedges.lock().0 < limits::HEDGES;
-        let way_out = async {
-            let region = region.filter(|it| hop.is_in(it))?;
-            Some(gateways.way_out(payment.home(), region, self.sector).await)
-        };
+        let way_out = async { Some(gateways.way_out(hop.region.as_ref()?, self.sector).await) };
         let next = tokio::select! {
             biased;
             () = is_let_down, if may_hedge => hop.clone(),

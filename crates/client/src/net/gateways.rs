@@ -1,5 +1,6 @@
 //! Requests to the deployment's gateways, direct or sealed, and the unpaid ones among them.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +48,8 @@ pub struct Gateways {
     pub list_fetched: tokio::sync::Mutex<Option<Instant>>,
     pub pacers: super::pacer::Pacers,
     pub(super) lookout: Mutex<Lookout>,
+    /// The newest of each region.
+    pub(super) homes: Mutex<HashMap<String, quietmeter_protocol::Home>>,
     opened_at: Millis,
     /// When the last paid call began.
     called_at: Mutex<Option<Millis>>,
@@ -215,6 +218,7 @@ impl Gateways {
         Ok(Self {
             stored: None,
             lookout: Mutex::default(),
+            homes: Mutex::default(),
             opened_at: now(),
             called_at: Mutex::default(),
             expected_at: Mutex::default(),

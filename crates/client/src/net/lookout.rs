@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use http::StatusCode;
 use quietmeter_client_core::lookout::POSTS;
-use quietmeter_protocol::{Home, SilentHomes};
+use quietmeter_protocol::{Home, HomeList, SilentHomes};
 
 use super::gateways::{Gateways, get};
 use super::way::Hop;
@@ -22,8 +22,15 @@ impl Gateways {
         std::future::pending().await
     }
 
-    pub fn has_heard_of(&self, silent: Home) -> bool {
-        self.lookout.lock().names(silent)
+    /// Takes in where the homes are, and says whether an open one is named as silent.
+    pub fn suspects_any_of(&self, list: &HomeList) -> bool {
+        *self.homes.lock() = list.homes.iter().map(|it| (it.region.clone(), it.name)).collect();
+        list.open().any(|it| self.lookout.lock().names(it.name))
+    }
+
+    pub(super) fn named_home_in(&self, region: &str) -> Option<Home> {
+        let home = *self.homes.lock().get(region)?;
+        self.lookout.lock().names(home).then_some(home)
     }
 
     async fn keep_post(&self, post: usize) -> Infallible {

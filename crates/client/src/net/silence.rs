@@ -53,12 +53,12 @@ impl Gateways {
         relay.filter(|_| may_leave(home, word.as_ref())).map_or(Passage::Shut, Passage::By)
     }
 
-    /// For an offer that has left by a relay in the `region` of its `home`. Ends if that home is named and its region
-    /// does not deny it, with a relay elsewhere. A gateway there keeps the spend until the home answers or has closed.
-    pub async fn way_out(&self, home: Home, region: &str, sector: Sector) -> Hop {
+    /// For an offer that has left by a relay in `region`, whatever its own home. Ends, with a relay elsewhere, if that
+    /// region's home is named and its relays do not deny it: their gateways are then likely to be lost too.
+    pub async fn way_out(&self, region: &str, sector: Sector) -> Hop {
         loop {
             sleep(limits::RESUME_PACE.mul_f64(rand::random_range(0.5..1.0))).await;
-            if self.has_heard_of(home)
+            if let Some(home) = self.named_home_in(region)
                 && let Passage::Shut = Box::pin(self.passage_to(home, region, sector)).await
                 && let way = self.last_way()
                 && let Some(other) =

@@ -3,8 +3,8 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use quietmeter_protocol::HomeList;
 use quietmeter_protocol::api::HOMES_PATH;
-use quietmeter_protocol::{HomeList, ListedHome};
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::purses::Homes;
 use quietmeter_wallet_core::stored::State;
@@ -51,18 +51,20 @@ impl Home {
     /// Listens for homes that fall silent, once there are any. Such a one is likely to close, so the list is fetched
     /// more often meanwhile.
     pub(crate) async fn watch_homes(&self) -> Infallible {
-        let has_one = async |is_such: &(dyn Fn(&ListedHome) -> bool + Sync)| {
-            self.state.snapshot().await.is_ok_and(|it| it.homes.open().any(is_such))
-        };
-        while !has_one(&|_| true).await {
+        while !self.state.snapshot().await.is_ok_and(|it| it.homes.open().next().is_some()) {
             sleep(limits::UPKEEP_PERIOD).await;
         }
         let follow = async {
             loop {
-                sleep(limits::HEAD_PERIOD.mul_f64(rand::random_range(0.25..0.75))).await;
-                if has_one(&|home| self.gateways.has_heard_of(home.name)).await {
+                if self
+                    .state
+                    .snapshot()
+                    .await
+                    .is_ok_and(|it| self.gateways.suspects_any_of(&it.homes))
+                {
                     self.follow_homes().await;
                 }
+                sleep(limits::HEAD_PERIOD.mul_f64(rand::random_range(0.25..0.75))).await;
             }
         };
         tokio::select! {

@@ -62,7 +62,6 @@ pub(crate) struct Paid {
     pub sent: Sent,
     pub base_fee: Money,
     pub region: Option<String>,
-    pub home: quietmeter_protocol::Home,
 }
 
 impl Payment for Paid {
@@ -72,10 +71,6 @@ impl Payment for Paid {
 
     fn region(&self) -> Option<&str> {
         self.region.as_deref()
-    }
-
-    fn home(&self) -> quietmeter_protocol::Home {
-        self.home
     }
 
     fn has_paid_for_a_run(&self, RefundTicket { refund, .. }: &RefundTicket) -> bool {

@@ -74,8 +74,8 @@ pub(crate) async fn offer_with(
         is_first: *is_first,
         steps_aside: if_running == IfRunning::StepAside,
     };
-    let (region, home) = (region.clone(), spend.home());
-    let paid = Paid { wallet: wallet.clone(), sent: sent.clone(), base_fee: fee, region, home };
+    let paid =
+        Paid { wallet: wallet.clone(), sent: sent.clone(), base_fee: fee, region: region.clone() };
     let check = check.map(|check| wallet.cloakroom(check));
     let pursuit = Pursuit::paid(&wallet.client(), paid, parcel.is_a_call, check);
     let (spender, delivery) =
