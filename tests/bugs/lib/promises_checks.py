@@ -602,6 +602,7 @@ class Check:
             for i in range(0, len(r["tiles"]), 40)
         ]
         self.deposited, self.lags, self.waits = collections.Counter(), [], collections.defaultdict(float)
+        last_seen = {node: {it["size"]: it["sent"] for it in sights} for node, sights in seen_at.items()}
         part_rules.purchases(self, leaves)
         for it in r["deposits"]:
             leaf, said = (
@@ -635,11 +636,10 @@ class Check:
                 and (not it["other"] or it["other"].get("reason") == "other_payment"),
                 it,
             )
-            for node, sights in seen_at.items():
+            for node in seen_at:
                 if not any(node in f["late"] for f in self.during(it["answered"] - 1, it["answered"] + 3)):
-                    lag = max(
-                        [seen["sent"] - it["answered"] for seen in sights if seen["size"] <= index] + [0]
-                    )
+                    lags = [sent - it["answered"] for size, sent in last_seen[node].items() if size <= index]
+                    lag = max([0, *lags])
                     self.lags.append(lag)
                     self.require(
                         "a root is everywhere in 3 s",
@@ -754,7 +754,8 @@ class Check:
         self.require("no credit is left behind", balance["expired"] <= 100 * BASE_FEE, f"{name}: {balance}")
 
     def later(self):
-        r, seen_at = self.r, grouped(self.r["seen"], lambda seen: seen["node"])
+        r = self.r
+        first_seen = {(it["node"], it["generation"]): it["at"] for it in reversed(r["seen"])}
         if "capped" in r["histories"]:
             spent = sum(entry["amount"] for entry in r["histories"]["capped"] if entry["kind"] == "call")
             self.count["(refusals at the day's cap)"] = sum(it["code"] == "cap_reached" for it in r["calls"])
@@ -801,14 +802,9 @@ class Check:
                 )
         for it in (it for it in r["spends"] if it["kind"] in ("race", "replay")):
             generation = sum(epoch <= spend_of(it["spend"]).floor for epoch in r["switches"])
-            if (
-                generation < len(r["switches"])
-                and (
-                    heard := next(
-                        (seen for seen in seen_at[it["gateway"]] if seen["generation"] > generation), None
-                    )
-                )
-                and heard["at"] < it["sent"]
+            if generation < len(r["switches"]) and any(
+                node == it["gateway"] and shown > generation and at < it["sent"]
+                for (node, shown), at in first_seen.items()
             ):
                 self.require(
                     "no call is sold for old credit",

@@ -1,8 +1,10 @@
-"""Scenes that make sure of meeting parked answers, hedges and a crossing in parts, and the load that meets turns."""
+"""Scenes that make sure of meeting parked answers, hedges, a rush and a crossing in parts, and the load that meets turns."""
 
 import contextlib
 import json
+import random
 import re
+import threading
 import time
 
 from lib.promises_checks import ALWAYS
@@ -110,6 +112,26 @@ def hedged(run, kind, nodes):
 
 
 @contextlib.contextmanager
+def rushed(run, kind, nodes):
+    """Hundreds of apps call without a pause, while every such node has a tenth of its time."""
+    over = threading.Event()
+
+    def app(name):
+        run.w.net.enter(name)
+        while not over.wait(random.uniform(0, 1)):
+            if name in run.accounts.wallets:
+                run.accounts.place(Order(random.choice(["job", "feed"]), name))
+            else:
+                run.ask(run.wallets[name], chat(2, 0, random.random() < 0.5, cap=2))
+
+    with run.stutter(kind, nodes, 0.45, 0.05, late=run.w.nodes):
+        apps = [spawn(app, name) for name in ["ann", "bob", "cy", "direct"] * 200 + ["eve", "owner"] * 30]
+        yield
+        over.set()
+    [thread.join() for thread in apps]
+
+
+@contextlib.contextmanager
 def crossed(run):
     """Each wallet has a call open with its old credit, which ends only once the wallet has paid with the new."""
     names = list(run.accounts.wallets)
@@ -136,6 +158,8 @@ def plans(run):
     for role, nodes in ("relay", run.w.relays), ("gateway", run.w.gateways):
         kind = f"parts: hedges round a {role}"
         yield kind, 25, lambda kind=kind, nodes=nodes: hedged(run, kind, nodes)
+        kind = f"parts: a rush at each {role}"
+        yield kind, 25, lambda kind=kind, nodes=nodes: rushed(run, kind, nodes)
     yield "parts: crossing", 0, lambda: crossed(run)
     for how in "kill", "freeze", "drain":
         kind = f"parts: billing, {how}"
