@@ -31,6 +31,8 @@ What repairs a forgetful store was spread over three files, and the ordinary rul
 
 `QUIETMETER_DIGESTS=1` has each world of the model print a hash of its trace, its saved records and its alarms. All 10,937 worlds of the model's tests, but for the searches for planted mistakes and the crowds, gave the same hashes before and after.
 
+The main storm held on seeds 0 to 99,999 before. Afterwards, with the [fix for full purses](bugs/full-purse-never-closes.md) too, there was time for the first 30,000, which held.
+
 ## One view of the common purse was not built
 
 Each process keeps its own copy of the common purse, and `notes/books.rs` finds what is missing by subtraction. One view, with `balance` and `history` as sums over postings, needs a new format:
