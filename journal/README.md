@@ -117,7 +117,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [What a chat costs](cost-of-a-chat.md). A cheaper load, the profile at thousands of chats a second, and what is left above the floor.
 - [Events as differences](differences.md). A chat in a quarter of the bytes, with sizes that show no token.
 - [Folding a stream's events](folding.md). Longer gathering, one match for each event, backends in HTTP/1.1, and what a chat still costs.
-- [Stowing answers that have arrived](stowing.md). Where a busy gateway's memory was, and why such rows move to a file and are not dropped.
+- [Stowing answers that have arrived](stowing.md). Where a busy gateway's memory was, why such rows move to a file and are not dropped, and the leads on cost that came to nothing.
 - [Every other kind of call, timed](every-kind-of-call.md), near and far, and the window that held uploads back.
 - [Steady streams in a table, and counting what they hold](table-of-streams.md). Counting what streams hold, and who gives way.
 

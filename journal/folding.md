@@ -88,6 +88,6 @@ So three goals are missed.
   No function there is over 4%. Next would be a hash in place of the form, so that an event touches two lines and not nine, and one lock of a link for all of a tick's pieces.
 - **HTTP/1.1 at 1.25.** It is 1.44, where it was 1.8 by the I/O threads' time alone. The `recv` of each piece is the floor. Its first bytes are as late as they were with kept connections, which is not traced.
 - **52,000 streams in 1 GiB.** An open stream took 17 kB before its task shrank, of which 5 were its tail, and 52,000 of those are 0.85 GiB. But three finished rows are kept for each, and OpenAI's random padding does not pack.
-  Rows also stay while the budget has room, and the default budget is now larger. Dropping a row that is known to have arrived would meet the goal, and would change A2.
+  Rows also stay while the budget has room, and the default budget is now larger. I guessed that dropping a row that is known to have arrived would meet the goal. [It would not](stowing.md).
 
 My first profiles misled me twice. A build without LTO does not inline `memchr`, and showed it at three times its cost. And a load that passes the relay by returns no waybills, so every answer was parked.

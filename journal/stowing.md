@@ -14,7 +14,7 @@ This time I measured first, with heaptrack on a build that used the system's all
 | Meters, payments, bookings, forms, and both streams of HTTP/2 | 13 | 5.2 kB a stream |
 | The proving key and the arithmetic's tables | 31 | Once |
 
-A tail is not the 4 kB that its module claimed. OpenAI pads each event with about ten random letters, so an event's code has 21 bytes, half of them noise.
+A tail of plain tokens is 4 kB, but OpenAI pads each event with about ten random letters, so an event's code has 21 bytes, half of them noise.
 So at the full rate the 156,000 finished rows are 1.6 GB unpacked, and the open streams 0.8.
 
 ## The options
@@ -34,3 +34,45 @@ A disk that is full or hangs leaves rows in memory, as before. One that loses th
 The bytes lie in the kernel's cache until it wants the memory or they are 30 s old. So this frees the process's memory for certain, and the machine's only when that is needed.
 
 In reading my first version I found a panic: a request that looked for a parked copy could be handed the stowed row in its place, unread. Every row now passes one step that fetches it.
+
+## What it gains
+
+`paced.toml` through four relays with 32 calls on a connection, on 32 idle cores without IFMA, with default settings. The builds before and after ran in turn under one lab, **once at each rate.** No call failed and no answer was wrong.
+The later build also has a few other changes of that hour, none of them to a stream's memory.
+
+| MiB | 3,000 a second: before | After | 5,200 (52,000 streams): before | After |
+|---|--:|--:|--:|--:|
+| The most that the process took | 1,891 | 1,382 | 2,648 | 1,889 |
+| Its rows, as it counts them | 856 | 496 | 1,248 | 664 |
+| Stowed, in the kernel's cache or on the disk | 0 | 329 | 0 | 647 |
+| The provider's µs a chat | 2,639 | 2,421 | 2,154 | 2,125 |
+| p99 of first bytes, ms | 34 | 32 | 162 | 176 |
+
+Both runs at 5,200 served every call but were **void,** since the load fell behind on a full machine. They show only how much memory that many streams take.
+Packing and writing added 30 to 50 µs a chat on the blocking threads, and the whole showed no rise.
+
+**The goal of 1 GiB is missed, and would be by dropping rows too.** Of 1,889 MiB, rows are 664, the streams' other state about 450, and the process's fixed part 120.
+The other 650 are not traced. They may be the allocator's slack, with huge pages on twelve threads, and requests that waited on a full machine.
+
+| Next | By count, at 52,000 streams |
+|---|--:|
+| Trace that slack | Up to 650 MiB |
+| Pack or stow the full blocks of running streams | 100 to 200 |
+| Keep only a name and a place for a stowed row | 70 |
+| A smaller task, and forms at their own length | 90 |
+
+## The cost of a call, looked at again
+
+Nothing here made a call cheaper. These come from the same machine, and from profiles on a crowded Zen 5.
+
+| Lead | What was found |
+|---|---|
+| `memmove` at 27% of verifying on a Zen 3 | Verifying copies much, mostly in values of 448 to 1,344 bytes. An eighth of it is long enough for glibc's `rep movsb`, which I suspected. With that turned off by a tunable, short calls took 1,067 and 1,030 µs against 1,097 and 1,076, in turn: 3 to 4%, and as much as the drift. On a Zen 5 it is 5% of verifying |
+| Cache misses, and each call's 35 kB | On a chat's I/O threads all copies are 5%, prefetching 3%, and no other function is over 3%. The kernel has a fifth |
+| One lock of a link for a tick | Sending, with its lock and its look-up, is under 3% of those threads. Not built |
+| Fuller messages to the store | Its client is 26 of a short call's 1,090 µs. Not built |
+| HTTP/1.1's first bytes at 88 ms | It did not come back: 30 ms, against 28 in HTTP/2. The lab's backend takes 3.6 cores for it in place of 0.5, and that wait counts as the gateway's, so a starved backend is my guess |
+| HTTP/1.1's cost | 3,028 µs a chat at the gateway against 2,314, at 800 a second, in one run each. That is 1.31, or 1.26 for the provider. All of it is on the I/O threads, at 7 µs for each piece |
+
+A short call at 5,200 a second now costs the provider 1,076 to 1,097 µs at a p99 of 24.7 ms, of which verifying is 630 to 650. A chat at 3,000 costs 2,421: 1,190 on the I/O threads, 723 to verify and 148 to sign. 1e89b94a was not run beside them.
+Two finds of a run on many machines are not traced. With IFMA and homes, a short call's I/O took 370 µs, the largest part. And when the leases of a dead gateway's 5,900 streams ended, new calls' p99 was 1.8 s for three seconds.
