@@ -12,7 +12,7 @@
 | Put each alert's remedy into `ops/alerts.yml` | Rejected. It would only move the words, and `status` names sections of the runbook |
 | Leave `quietmeter` and `--cluster DIR` out of the runbook's commands | Tried, and undone. It saved 80 words, and they could be neither pasted nor checked by `--test manual` |
 
-The pages now have about 14,500 words. The commands were run against a trial cluster, and the runbook's lost disk, stolen gateway, restore and reopening against the rehearsal.
+The pages now have about 14,800 words. The commands were run against a trial cluster, and the runbook's lost disk, stolen gateway, restore and reopening against the rehearsal.
 
 ## What went where
 
