@@ -78,6 +78,8 @@ Its first form ran the manual's tests, which needed the whole product built for 
 | 5 | From a fresh clone, with about a third of the machine | 37.5 min | 2,731 passed and 3 failed: a stale lock file, a script that judged by the clock, and a test that was ported wrongly |
 | 6 | From a fresh clone, beside the end of run 5. Its builds took 10.6 min | 22.7 min | 2,747 passed, and that ported test failed again, since its mend came later |
 | 7 | In the clone of run 6, so with its builds warm | 14.6 min | All 2,748 passed |
+| 8 | The same | 15.3 min | All 2,748 passed |
+| 9 | The commit of run 8, on another machine, from a fresh clone | 22.5 min | One failed, for [a race in the package](bugs/closed-call-was-refused-twice.md) |
 
 The first one's builds ended after 7.8 minutes. It took 28,900 s of CPU, which is 15 minutes of 32 cores with none idle. So no order of jobs can do better there, and further gains must come from less work:
 
