@@ -1,24 +1,24 @@
 # Is the code shorter?
 
-**The aim** was that the code which existed at 1e89b94a should end 8,000 lines shorter. **It is missed:** that code is 1,286 lines shorter, and all that ships is 10,304 longer.
+**The aim** was that the code which existed at 1e89b94a should end 8,000 lines shorter. **It is missed:** that code is 1,023 lines shorter, and all that ships is 10,830 longer.
 
 ## The count
 
 These are all lines, blank ones and comments too, of the Rust files under each crate's `src/`. They leave out `forge`, `sim`, `lab` and `testkit`, files and folders named `tests` or `model`, and a file's closing module of tests.
 A file is *new* if its path is, and under half of its lines of over 30 characters occur anywhere in the old tree. So a moved file counts as old, and so does a feature that was added inside an old file. A file that was both moved and rewritten counts as new, which flatters the last column.
 
-| Crates | 1e89b94a | 6576cc05 | Of which in new files | Change in old code |
+| Crates | 1e89b94a | 5cd83ad2 | Of which in new files | Change in old code |
 |---|--:|--:|--:|--:|
-| The wallet and its client | 45,877 | 45,513 | 3,792 | -4,156 |
-| The gateway, `meter` and their plumbing | 29,322 | 33,305 | 2,515 | +1,468 |
-| The store, `disk`, `shardmap` | 21,159 | 21,740 | 373 | +208 |
+| The wallet and its client | 45,877 | 45,761 | 3,959 | -4,075 |
+| The gateway, `meter` and their plumbing | 29,322 | 33,335 | 2,510 | +1,503 |
+| The store, `disk`, `shardmap` | 21,159 | 21,827 | 373 | +295 |
 | `curve` to `scheme` | 16,036 | 17,133 | 793 | +304 |
-| The ledger | 13,868 | 14,433 | 471 | +94 |
+| The ledger | 13,868 | 14,443 | 471 | +104 |
 | `deploy`, `quietmeter` | 8,495 | 9,109 | 582 | +32 |
-| `relay`, `mux`, `seal` | 7,231 | 8,730 | 859 | +640 |
+| `relay`, `mux`, `seal` | 7,231 | 8,853 | 925 | +697 |
 | `billing`, `x402` | 0 | 1,863 | 1,863 | +0 |
-| The rest | 7,398 | 7,864 | 342 | +124 |
-| **All** | 149,386 | 159,690 | 11,590 | -1,286 |
+| The rest | 7,398 | 7,892 | 377 | +117 |
+| **All** | 149,386 | 160,216 | 11,853 | -1,023 |
 
 The wallet's part comes from [retiring Groth16](importer.md).
 
