@@ -40,7 +40,18 @@ The cancel is left out because it would take a paying call's place. Each such la
 
 ## Figures
 
-These are single runs on four busy cores of a shared Zen 5 with IFMA, with the first floor.
+`tests/rush` ran three times on 32 idle cores of an AMD EPYC without IFMA, with the node on one core. Its scenes ran side by side. No answer was wrong or cut.
+
+| Node and calls | Served a second near its capacity | Offered in the rush; served | New calls were prompt again after |
+|---|--:|--:|--:|
+| Gateway, chat | All of 700 | 2,400; 754, 777, 645 | At most 1 s |
+| Gateway, short | 1,154, 1,191, 1,084 | 4,400; 970, 1,005, 1,090 | 2 s |
+| Relay, chat, **all void** by the load's lag | All of 1,500 | 5,000; 3,460, 5,010, 3,443 | 2 s |
+
+So a gateway meets the goal of 3 s, and serves 84 to 100% of its capacity for short calls, against 90. The relay's rush was under twice its capacity.
+`overloaded-gateway-is-slow-for-taken-calls` held in all three, with a p99 of 0.39 to 0.46 s against its limit of 0.5.
+
+The rest are single runs on four busy cores of a shared Zen 5 with IFMA, with the first floor.
 
 | Case | Result |
 |---|---|
@@ -56,6 +67,10 @@ Only the first two and the full line have callers who retry. All five scripts st
 On six regions of real machines, [nothing collapsed](rehearsing-the-full-size.md) past the limit, or with a region cut off at peak.
 
 ## What is left
+
+**A relay that is full of short calls still swings.** One of one thread was offered 1,200 calls a second, three in four of them short, then 7,200 for 30 s. All six runs on those idle cores were void. None cut an answer, but sampled seconds of the rush served from 64 to 7,269 calls.
+Some calls of the rush waited 30 s, so their offers must have gone unanswered, and were then repeated as before. Why the relay fell silent is not traced.
+New calls were prompt again after 6 s, 6 s, and over 8 s. In the other three runs the relay went on refusing while a crowd waited at its gate, where it now takes the newest. They took 1 s, 1 s and over 8 s. That change is the removal of `is_drowned` from `Strain::is_swamped`, and is the next thing to try.
 
 **A relay with 3 to 7% of a core collapses.** In three runs it served 30 to 100 calls a second promptly. Offered four to six times as many, it served 14 to 42, late. After a further step it had cut 340 to 550 answers, and it had not recovered 6 s later. It refused almost nothing: it judges by 250 ms of CPU time without a pause, which took 4 to 8 s, and by a line of 512 connections.
 Callers heard nothing for 3 s and came back with handshakes, up to 19,000 connections.

@@ -9,3 +9,5 @@ Found by a model that tested load, after [a region's relays collapsed at full si
 **Tests.** `callers_pass_in_turn_until_a_crowd_has_waited_long_and_then_the_newest_does`, `a_call_that_was_refused_before_gives_way_first` and `after_a_refusal_a_body_waits_until_the_server_wants_it`. No test makes the whole rush.
 
 **The repeats themselves** then kept new calls waiting for up to 30 s. [Servers now say](../rushes.md) when they are of no use. `rushed::` in the wallet's tests has the rule, and `tests/rush` measures it.
+
+**Left.** A relay that is full of short calls [still recovers slowly](../rushes.md#what-is-left).
