@@ -92,3 +92,11 @@ Each of these scenes ran once, unless it says otherwise. No job ran twice, and n
 
 A relay that outlives its gateways takes about 1.1 s to name its home, since it must first miss them and then hear two spares. Near wallets send all their calls into that second, which accounts for the failed jobs.
 By our reading, the later calls waited for new lanes: the way out was then only for spends whose own home was named, and a draw has none. It now goes by the relay's region.
+
+## What has not been measured
+
+- That last change. No test covers the way out either: only the scenes above have met it.
+- Any fault at 70% of capacity, a single gateway's or the ledger's leader's fault, and a line that loses 10%. Those scenes ran out of time, or failed in their set-up.
+- The default wallet's burst, TLS, and a roll from 1e89b94a.
+- The ping's cost by itself. The figures with it come from another day's runs.
+- The simulator has not been run with the quick closing's own rule, and the new tests of processes have not been seen to fail without their fixes.
