@@ -39,8 +39,8 @@ A mock chain was chosen over anvil, since it must run inside the billing node's 
 - **A tool's result on MCP's older transport was [never parked](bugs/older-tool-result-is-never-parked.md).** The scene for parking lost two of 164 such orders, which were not the ones that it held on purpose. It is mended.
 - **Such a tool was run and charged after its stream's gateway had restarted.** That showed only because the mock server did not notice a closed stream, as a real one would not after a power cut. It is mended, and the mock now notices.
 - **The free 502 after a gateway's isolation was the product's.** Seven cuts of 12 to 26 s showed that a gateway had the store again within 1.7 s, and its links to other gateways only within 4.2. It is mended.
-- **A proxy with hundreds of open calls pays for nothing new after a rotation,** until they end. With 100 open it paid after 11 s, and with 600 or 2,500 not at all. It is mended.
-- **A roll from 1e89b94a was unhealthy from the first gateway to the last.** For a model with no `stream_usage`, that release published the default and the new one nothing, so their prices seemed to differ. The recorder used to ask for health only after the last node.
+- **A proxy with hundreds of open calls pays for nothing new after a rotation,** until they end. With 100 open it paid after 11 s, and with 600 or 2,500 not at all. It is mended, and with 1,200 it now pays after 11 s.
+- **A roll from 1e89b94a was unhealthy from the first gateway to the last.** For a model with no `stream_usage`, that release published the default and the new one nothing, so their prices seemed to differ. It is mended. The recorder used to ask for health only after the last node.
 
 **Wrong guesses.** The first scene for parking froze the wallets, which proves nothing, since their kernels take the answers. So it resets their connections. A third of all streams seemed altered, because the gateway removes the running counts that it has asked for.
 And five races had no winner, because the copied wallet's discarded copy had split those tickets. That now passes only if every racer is shown the split's refund ticket.
@@ -59,6 +59,8 @@ Each had a fresh seed, and the build of its moment.
 | `single`, 24 faults of operations, wallets and links | 502352 | 11,343 | Passed |
 | `storm --old --more copies`, with a roll between two loads | 329991 | 2,681 | Passed |
 | `storm --homes --more kills,tight,copies,rotations` | 536850 | 1,360 | Passed |
+| `storm --replicas 5 --ledgers 5 --more line,harm,shell` | 538113 | 976 | Passed |
+| `storm --homes --old --more copies`, with the roll under load | 958257 | 2,558 | Passed, once the prices were mended. Two earlier runs were stopped at that |
 | Both rushes | 648877 | 12,100 | Passed. Only three calls were refused as overloaded, so it hardly met the servers' signal to give up |
 
 ## Beside the recorder

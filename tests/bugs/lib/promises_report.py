@@ -4,6 +4,7 @@ import collections
 import multiprocessing
 import os
 import re
+from concurrent.futures import ProcessPoolExecutor
 
 from lib import promises_account_rules as account_rules
 from lib import promises_home_rules as home_rules
@@ -24,7 +25,10 @@ def planted(record, check):
     caught = collections.defaultdict(list)
     for source in promises_plants, home_rules, order_rules, account_rules, part_rules:
         DOCTORED.extend((promise, record | changes) for promise, changes in source.plants(record, check))
-    with multiprocessing.get_context("fork").Pool(min(4, len(os.sched_getaffinity(0)))) as pool:
+    # A `Pool` ends its workers with SIGTERM, which the recorder's own handler can miss.
+    with ProcessPoolExecutor(
+        min(4, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork")
+    ) as pool:
         for (promise, _), found in zip(DOCTORED, pool.map(breaches_in, range(len(DOCTORED))), strict=True):
             caught[promise].append(bool(found - known))
     return caught
