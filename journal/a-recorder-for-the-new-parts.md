@@ -62,6 +62,10 @@ Each had a fresh seed, and the build of its moment.
 | `storm --replicas 5 --ledgers 5 --more line,harm,shell` | 538113 | 976 | Passed |
 | `storm --homes --old --more copies`, with the roll under load | 958257 | 2,558 | Passed, once the prices were mended. Two earlier runs were stopped at that |
 | Both rushes | 648877 | 12,100 | Passed. Only three calls were refused as overloaded, so it hardly met the servers' signal to give up |
+| `single --homes --distance 40`, nine faults of regions, relays and gateways | 708175 | 6,169 | Failed, with 53 breaches. All began after 447 s, when the run was moved to two busy cores at a low priority. The seven faults before that broke nothing |
+
+Most of those breaches were limits on time, and the books were exact. But one tool on MCP's older transport was charged, and its app got none of its progress and no result. The server had sent those 29 s before the stream was reset, and no node had failed.
+That is not traced. A guess is that a limit of 30 s ended the stream, which then counted as its client's leaving.
 
 ## Beside the recorder
 
@@ -75,4 +79,4 @@ Each had a fresh seed, and the build of its moment.
 ## The changed tests
 
 `likeness` compares look-ups and built-in calls again, in all but their shapes and floors. The hostile relay's model still has no money, but the purses' storm delivers held-back spends late and adds up the balance.
-The importer's test of a deposit that a restore lost has an heir with the same assertions. The tests of rounds, batches, the lab's parser and the relay's sweep, and the importer's ports, are as strict as their subjects allow.
+The importer's test of a deposit that a restore lost has an heir with the same assertions. The tests of rounds, batches, the lab's parser and the relay's sweep, and the importer's ports, are as strict as their subjects allow. The ports were compared by their assertions only.
