@@ -80,3 +80,8 @@ Beside a whole run one reading took 128 ms, and `slow-line-loses-answers-that-re
 **`far-wallet-loses-streams-in-short-cut` needs half a core.** It failed with a quarter of one, where 9 of the near wallet's 40 streams broke off, and held twice with more. Why they broke was not traced.
 The control of `reopen-leaves-status-unhealthy` failed once on full cores, before every claim was sent to every seat, and has held since.
 `large-request-strands-ledger-node` and `run-leaves-notes-that-serve-refuses` held on four full cores, and are not traced.
+
+**Scripts started a proxy again at a port that the kernel had chosen.** `restart-says-unrun-call-ran` failed once with "the proxy did not come back". Its proxy is down for over a second, and any job's connection may get that port meanwhile.
+The proxy's log was gone, so that cause is likely and not proved. Ten scripts did the same, and their shop now takes a port from below the kernel's range. Reading the rest for this found that Node.js and browsers refuse 15 ports of that lower range, which are now left out.
+
+**A loop under load finds in minutes what whole runs find once.** [A race in the package](bugs/closed-call-was-refused-twice.md) came 3 times in 50. Running 700 other timed jobs once, at a load of 130 to 200, found nothing.

@@ -10,7 +10,7 @@ import socket
 import urllib.parse
 
 from lib.known_common import control
-from lib.rig import Cluster, Wallet, until
+from lib.rig import Cluster, Wallet, free_port, until
 
 
 class Scripted(http.server.BaseHTTPRequestHandler):
@@ -70,8 +70,10 @@ class Shop(Cluster):
         wallet = Wallet(self, self.root / name)
         wallet("init", *(route or self.gateways))
         wallet.fund(dollars)
+        # Scripts start it again at the same port, and the kernel could give one of its own to another job meanwhile.
+        address = f"127.0.0.1:{free_port()}"
         wallet.log = self.spawn(
-            [self.program, "wallet", "--dir", str(wallet.path), "serve", "--listen", "127.0.0.1:0", *options]
+            [self.program, "wallet", "--dir", str(wallet.path), "serve", "--listen", address, *options]
         )
 
         def ready():

@@ -43,7 +43,9 @@ def need(ok, why):
 
 def free_port():
     """One that stays this script's own: below those of the system and of `dev`, and claimed by name."""
-    for port in random.SystemRandom().sample(range(2000, 10_000), 2000):
+    # Browsers and Node.js refuse to fetch from these.
+    barred = {2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, *range(6665, 6670), 6679, 6697}
+    for port in random.SystemRandom().sample([it for it in range(2000, 10_000) if it not in barred], 2000):
         with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as claim:
             claim.bind(f"\0quietmeter-port-{port}")
             socket.create_server(("127.0.0.1", port)).close()
