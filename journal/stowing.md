@@ -76,3 +76,23 @@ Nothing here made a call cheaper. These come from the same machine, and from pro
 
 A short call at 5,200 a second now costs the provider 1,076 to 1,097 µs at a p99 of 24.7 ms, of which verifying is 630 to 650. A chat at 3,000 costs 2,421: 1,190 on the I/O threads, 723 to verify and 148 to sign. 1e89b94a was not run beside them.
 Two finds of a run on many machines are not traced. With IFMA and homes, a short call's I/O took 370 µs, the largest part. And when the leases of a dead gateway's 5,900 streams ended, new calls' p99 was 1.8 s for three seconds.
+
+## Beside the last release
+
+1e89b94a and 36e4428a ran in turn, three times each, with the release profile and the later one's lab, on 32 idle cores **without IFMA.** Every run was valid, no call failed, and no answer was wrong.
+
+| | 1e89b94a | 36e4428a | Ratio of the medians | Goal |
+|---|---|---|--:|--:|
+| Short sealed calls at 5,200 a second for 15 s, on 12 threads: the provider's µs | 1,955, 1,884, 2,018 | 1,074, 1,108, 1,118 | 0.57 | 0.5 |
+| The relay's µs | 185, 184, 192 | 174, 181, 178 | 0.96 | 0.6 |
+| p99, ms | 25.9, 24.2, 24.2 | 25.1, 25.0, 27.4 | | 25 |
+| Paced chats at 1,200 a second for 20 s, through four relays with a socket for each: the provider's µs | 3,995, 4,077, 4,015 | 2,266, 2,577, 2,723 | 0.64 | 0.5 |
+| The relays' µs | 3,594, 3,806, 3,796 | 2,058, 2,197, 2,154 | 0.57 | 0.45 |
+| p99 of first bytes, ms | 26.8, 27.5, 28.5 | 28.3, 27.6, 27.4 | | |
+| p99 of events, ms | 53, 53, 53 | 102, 102, 102 | | 110 |
+
+So all four goals of cost are missed, and the short call's p99 just misses too.
+
+`quietmeter-lab bench --workload crates/lab/workloads/paced.toml --rate 5200 --duration 120s --gateways 1 --relays 4` ran once, on 36e4428a. **It was valid, and missed its goal.**
+It served 4,960 a second with no wrong answer, and 4.6% of calls failed, where 0.1% may. Most refusals that it listed were the relays', for want of time. p99 was 89 ms to the first byte and 233 for events, against 40 and 110.
+A chat cost the provider 2,118 µs and the relays 1,562, so the relays had filled their eight cores.
