@@ -85,3 +85,6 @@ The control of `reopen-leaves-status-unhealthy` failed once on full cores, befor
 The proxy's log was gone, so that cause is likely and not proved. Ten scripts did the same, and their shop now takes a port from below the kernel's range. Reading the rest for this found that Node.js and browsers refuse 15 ports of that lower range, which are now left out.
 
 **A loop under load finds in minutes what whole runs find once.** [A race in the package](bugs/closed-call-was-refused-twice.md) came 3 times in 50. Running 700 other timed jobs once, at a load of 130 to 200, found nothing.
+
+**A process that is told to stop works on for a moment.** `silent-relay-hangs-calls` froze its relay and at once let the backend answer, and once that answer got through. By the kernel's rules, threads run until one of them has taken the signal, which on a crowded machine is late.
+That was not reproduced. Eight scripts now wait until every thread has stopped. The Rust tests' `signal` and some other scripts still do not.

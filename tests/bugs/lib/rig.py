@@ -85,6 +85,21 @@ def until(check, seconds, why):
     return value
 
 
+def freeze(*pids):
+    """Returns once they have stopped. On a crowded machine, threads work on for a while after the signal."""
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+
+    def runs(thread):
+        with contextlib.suppress(OSError):
+            return (thread / "stat").read_text().rpartition(") ")[2][0] not in "TZX"
+
+    deadline = time.time() + 60
+    while any(runs(it) for pid in pids for it in pathlib.Path(f"/proc/{pid}/task").iterdir()):
+        need(time.time() < deadline, "a process did not stop")
+        time.sleep(0.001)
+
+
 def chat(tag, **more):
     return json.dumps(
         {"model": "sim", "max_tokens": 200, "messages": [{"role": "user", "content": tag}], **more}
