@@ -61,6 +61,7 @@ Each had a fresh seed, and the build of its moment.
 | `storm --homes --more kills,tight,copies,rotations` | 536850 | 1,360 | Passed |
 | `storm --replicas 5 --ledgers 5 --more line,harm,shell` | 538113 | 976 | Passed |
 | `storm --homes --old --more copies`, with the roll under load | 958257 | 2,558 | Passed, once the prices were mended. Two earlier runs were stopped at that |
+| `storm --epoch 5s --lifetime 40`, on two cores | 731286 | 439 | One hang-up took 0.56 s. With short epochs a race with two winners passed its own check, which is mended |
 | Both rushes | 648877 | 12,100 | Passed. Only three calls were refused as overloaded, so it hardly met the servers' signal to give up |
 | `single --homes --distance 40`, nine faults of regions, relays and gateways | 708175 | 6,169 | Failed, with 53 breaches. All began after 447 s, when the run was moved to two busy cores at a low priority. The seven faults before that broke nothing |
 

@@ -334,7 +334,7 @@ class Check:
         if not self.homes.is_closed(home, sent):
             # A copy's own split may have taken the ticket before the race. Every racer is then shown that.
             was_split = racers[0]["wallet"] in COPIED and all(it.get("was_split") for it in racers)
-            has_winner = len(runs) == 1 or self.is_aging and bool(tickets) or was_split and not runs
+            has_winner = len(runs) == 1 or not runs and (self.is_aging and bool(tickets) or was_split)
             return self.require("one racer wins", has_winner, detail)
         # Its wallet may have taken it back, which gives it a refund ticket.
         codes = {"ticket_barred"} | ({"already_spent", "in_progress"} if tickets else set())
