@@ -177,6 +177,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Checking the books from outside](reconciling.md). Real wallets through faults and rotations, reconciled to the nano-dollar.
 - [Using the fixes of the losses together](testing-the-ended-losses.md). Scenes that mix the new parts, what they found, and whether the changed tests are as strict.
 - [A recorder that knows the new parts, and excuses less](a-recorder-for-the-new-parts.md). Which calls a fault touches, the new scenes, and what they found.
+- [The promises of 0.5.0](promises-of-0.5.0.md). What the brief and the manual promise, which check covers each, and which none does.
+- [The last check of 0.5.0](last-check-of-0.5.0.md). Each run with its seed, and what each breach was traced to.
 - [Using differences, hedges, turns and top-ups together](testing-the-new-parts.md). Odd streams and jobs amid faults, what that found, and whether the changed tests are as strict.
 - [Fuzzing, bad input and installation](fuzzing.md). How the targets get past checksums, and what they found.
 - [Running the tests side by side](overlapping-tests.md). Nextest, with one test for each core.

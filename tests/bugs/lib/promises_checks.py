@@ -8,7 +8,9 @@ import re
 import socket
 
 from lib import promises_account_rules as account_rules
+from lib import promises_guard_rules as guard_rules
 from lib import promises_part_rules as part_rules
+from lib import promises_silence_rules as silence_rules
 from lib.promises_goods import SCARCE
 from lib.promises_home_rules import COPIED, HomeRules
 from lib.promises_losses import require_delivery
@@ -66,6 +68,7 @@ def has_caught_up(copy, true):
 class Check:
     def __init__(self, record):
         self.r, self.breaches, self.count = record, [], collections.Counter()
+        self.figures = collections.defaultdict(list)
         self.faults = [f | dict(end=f["end"] or 1e9) for f in record["faults"]]
         for fault in self.faults:  # its effects may last until the next lull is over
             fault["over"] = min(
@@ -91,6 +94,8 @@ class Check:
         for part in (
             self.signed_spends,
             self.homes.closings,
+            lambda: silence_rules.lost_regions(self),
+            lambda: silence_rules.early_closings(self),
             self.majorities,
             self.bills,
             self.answers,
@@ -103,6 +108,9 @@ class Check:
             self.vouchers,
             self.books,
             self.stored,
+            lambda: guard_rules.caps(self),
+            lambda: guard_rules.voids(self),
+            lambda: guard_rules.traces(self),
             self.later,
         ):
             part()

@@ -6,8 +6,10 @@ import shutil
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
+from typing import Any
 
-from lib.promises_world import both_ways, chat, now, one_way, spawn, spend_of, together, until
+from lib.promises_world import OWN, ask, both_ways, chat, now, one_way, spawn, spend_of, together, until
 
 REGIONS = ["r0", "r1", "r2"]
 SHAPES = {"both ways": both_ways, "mute": one_way, "deaf": lambda these, those: one_way(those, these)}
@@ -79,10 +81,44 @@ def destroyed(run, kind, region):
         )
 
 
+@contextlib.contextmanager
+def blip(run: Any, kind: str, how: str) -> Iterator[None]:
+    """Too short to cost a home. After a cut, TCP takes about as long again to resend."""
+    w, region = run.w, run.dice.choice(REGIONS)
+    inside, before = nodes_of(w, region), [it for it in w.homes() if not it["is_closed"]]
+    with (
+        run.stop(kind, "freeze", inside, grace=0, late=inside)
+        if how == "frozen"
+        else run.cut(kind, both_ways(inside, set(w.nodes) - set(inside)), grace=0, late=inside)
+    ):
+        time.sleep(1.5 if how == "frozen" else 0.7)
+    yield
+    is_open = all(home in w.homes() for home in before)
+    run.probe("a home outlasts a blip of its region", is_open, f"{region} {how}, before {now():.1f} s")
+
+
+@contextlib.contextmanager
+def crippled(run: Any, kind: str) -> Iterator[None]:
+    """A home lacks its majority, and the rest of its region is there."""
+    w, region = run.w, run.dice.choice(REGIONS)
+    stores = [name for name in w.stores if w.region[name] == region]
+    with run.stop(kind, "freeze", run.dice.sample(stores, len(stores) - w.replicas // 2), grace=2.5):
+        yield
+
+
+def follow_warnings(run: Any, relay: str) -> None:
+    got = ask(run.w.at(relay), OWN + "silent-homes", patience=2)
+    if got["status"] == 200 and got["raw"]:
+        run.r["warnings"].append(dict(relay=relay, at=now(), homes=set(map(int, got["raw"].split(b",")))))
+    run.done.wait(0.3)
+
+
 def follow_closings(run, gateway):
-    """Notes when any gateway first lists each home as closed."""
+    """Notes when any gateway first lists each home, and first lists it as closed."""
     listed, known = run.w.homes(gateway), {it["home"] for it in run.r["closings"]}
     for home in listed:
+        if all(it["name"] != home["name"] for it in run.r["openings"]):
+            run.r["openings"].append(dict(name=home["name"], region=home["region"], at=now()))
         if home["is_closed"] and home["name"] not in known:
             has_heir = any(it["region"] == home["region"] and it["name"] > home["name"] for it in listed)
             run.r["closings"].append(dict(home=home["name"], at=now(), has_heir=has_heir))
@@ -105,6 +141,11 @@ def plans(run):
     for name, shape in SHAPES.items():
         kind = f"homes: proofs raced across a cut, {name}"
         yield kind, 22, lambda kind=kind, shape=shape: raced_across(run, kind, shape)
+    for how in "frozen", "cut off":
+        kind = f"homes: region {how} for a moment"
+        yield kind, 8, lambda kind=kind, how=how: blip(run, kind, how)
+    kind = "homes: most of a region's store frozen"
+    yield kind, 20, lambda kind=kind: crippled(run, kind)
     kind = "homes: region destroyed"
     yield kind, 30, lambda: destroyed(run, kind, run.dice.choice(REGIONS))
 

@@ -7,10 +7,12 @@ import re
 from concurrent.futures import ProcessPoolExecutor
 
 from lib import promises_account_rules as account_rules
+from lib import promises_guard_rules as guard_rules
 from lib import promises_home_rules as home_rules
 from lib import promises_order_rules as order_rules
 from lib import promises_part_rules as part_rules
 from lib import promises_plants
+from lib import promises_silence_rules as silence_rules
 from lib.promises_checks import Check
 from lib.promises_manual import RULES
 from lib.promises_world import grouped
@@ -23,7 +25,15 @@ def planted(record, check):
     """For each promise, whether each breach of it was caught in a copy of the record."""
     known = collections.Counter((promise, str(detail)) for promise, detail in check.breaches)
     caught = collections.defaultdict(list)
-    for source in promises_plants, home_rules, order_rules, account_rules, part_rules:
+    for source in (
+        promises_plants,
+        home_rules,
+        silence_rules,
+        order_rules,
+        account_rules,
+        part_rules,
+        guard_rules,
+    ):
         DOCTORED.extend((promise, record | changes) for promise, changes in source.plants(record, check))
     # A `Pool` ends its workers with SIGTERM, which the recorder's own handler can miss.
     with ProcessPoolExecutor(
@@ -78,6 +88,8 @@ def judge(record, evidence=None):
         )[:4],
         f"longest lag of a root: {max(check.lags, default=0):.1f} s",
     )
+    for name, seconds in check.figures.items():
+        print(f"{name}, s:", sorted(round(it, 1) for it in seconds))
     unproven = list_checks(check, caught)
     for promise, breaches in grouped(check.breaches, lambda breach: breach[0]).items():
         print(f"BROKEN {promise}: {len(breaches)} of {check.count[promise]}")
