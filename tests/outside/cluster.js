@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { env } from "node:process";
+import { env, kill } from "node:process";
 import { createInterface } from "node:readline";
 import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -52,6 +52,23 @@ export async function until(holds) {
     assert.ok(Date.now() < deadline, `gave up waiting for ${holds}`);
     await sleep(100);
   }
+}
+
+/**
+ * Resolves once they have stopped. On a crowded machine, threads work on for a while after the signal.
+ * @type {(pids: number[]) => Promise<void>}
+ */
+export async function freeze(pids) {
+  const hasStopped = (pid) => (thread) => {
+    try {
+      return /\) [TZX] [^)]*$/.test(readFileSync(`/proc/${pid}/task/${thread}/stat`, "utf8"));
+    } catch {
+      // The thread has ended.
+      return true;
+    }
+  };
+  for (const pid of pids) kill(pid, "SIGSTOP");
+  await until(() => pids.every((pid) => readdirSync(`/proc/${pid}/task`).every(hasStopped(pid))));
 }
 
 /** @type {(expected: number) => Promise<void>} */

@@ -11,7 +11,7 @@ import tempfile
 import time
 
 from lib.front_wire import metrics
-from lib.rig import binary, need
+from lib.rig import binary, freeze, need
 from lib.stress_kit import Unfit
 
 
@@ -107,18 +107,14 @@ def confine(process, nodes, *groups):
     return cores[: len(groups)]
 
 
-def strike(nodes, how):
-    for node in nodes:
-        os.kill(node["pid"], how)
-
-
 @contextlib.contextmanager
 def frozen(nodes):
-    strike(nodes, signal.SIGSTOP)
+    freeze(*(node["pid"] for node in nodes))
     try:
         yield
     finally:
-        strike(nodes, signal.SIGCONT)
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGCONT)
 
 
 @contextlib.contextmanager

@@ -3,16 +3,14 @@
 import contextlib
 import http.client
 import json
-import os
 import shutil
-import signal
 import sys
 import time
 import tomllib
 import urllib.parse
 
 from lib.mishaps import attempt
-from lib.rig import binary, free_port, need, until
+from lib.rig import binary, free_port, need, slay, thread_states, until
 from lib.tcp_hop import Splicing
 
 
@@ -32,10 +30,7 @@ def node(c, name):
 
 
 def end(*nodes):
-    for n in nodes:
-        if pid := n.pop("pid", None):
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
+    slay(*(pid for n in nodes if (pid := n.pop("pid", None)) and thread_states(pid)))
     time.sleep(1)
 
 

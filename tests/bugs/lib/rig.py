@@ -19,6 +19,7 @@ import tempfile
 import threading
 import time
 import urllib.parse
+from collections.abc import Collection
 
 from lib.tcp_hop import Hop, background
 
@@ -85,19 +86,34 @@ def until(check, seconds, why):
     return value
 
 
-def freeze(*pids):
-    """Returns once they have stopped. On a crowded machine, threads work on for a while after the signal."""
+def thread_states(pid: int) -> set[str]:
+    """The letters that `ps` shows, of the threads that have not ended."""
+    states = set()
+    with contextlib.suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError):
+                states.add(pathlib.Path(f"/proc/{pid}/task/{thread}/stat").read_text().rpartition(") ")[2][0])
+    return states - {"Z", "X"}
+
+
+def signal_and_wait(pids: Collection[int], how: signal.Signals, states: set[str]) -> None:
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-
-    def runs(thread):
-        with contextlib.suppress(OSError):
-            return (thread / "stat").read_text().rpartition(") ")[2][0] not in "TZX"
-
+        os.kill(pid, how)
     deadline = time.time() + 60
-    while any(runs(it) for pid in pids for it in pathlib.Path(f"/proc/{pid}/task").iterdir()):
-        need(time.time() < deadline, "a process did not stop")
-        time.sleep(0.001)
+    for pid in pids:
+        while thread_states(pid) - states:
+            need(time.time() < deadline, f"a process did not take {how.name}")
+            time.sleep(0.001)
+
+
+def freeze(*pids: int) -> None:
+    """Returns once they have stopped. On a crowded machine, threads work on for a while after the signal."""
+    signal_and_wait(pids, signal.SIGSTOP, {"T"})
+
+
+def slay(*pids: int) -> None:
+    """Returns once they have ended. Until then they keep their ports and locks from a successor."""
+    signal_and_wait(pids, signal.SIGKILL, set())
 
 
 def chat(tag, **more):
@@ -255,7 +271,8 @@ class Cluster:
         self.flags, self.children, self.program = flags, [], program or binary()
 
     def __enter__(self):
-        self.temp = tempfile.TemporaryDirectory(dir=DATA)
+        # Nodes that outlive a killed `dev` still write as they stop.
+        self.temp = tempfile.TemporaryDirectory(dir=DATA, ignore_cleanup_errors=True)
         self.root = pathlib.Path(self.temp.name)
         self.dir, self.backend = self.root / "cluster", Backend()
         return self.start()
@@ -300,7 +317,7 @@ class Cluster:
         return [n for n in self.nodes if n["role"] == role]
 
     def kill(self, node):
-        os.kill(node["pid"], signal.SIGKILL)
+        slay(node["pid"])
         time.sleep(0.3)
 
     def revive(self, node):

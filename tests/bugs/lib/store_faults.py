@@ -13,7 +13,7 @@ import threading
 import time
 import urllib.request
 
-from lib.rig import chat, free_port, need, pay, until
+from lib.rig import chat, free_port, need, pay, thread_states, until
 
 for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
     del os.environ[name]
@@ -21,12 +21,7 @@ for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
 
 def alive(node):
     """The first thread can be a zombie while others still hold the node's files."""
-    try:
-        home = pathlib.Path(f"/proc/{node['pid']}")
-        is_zombie = (home / "stat").read_text().rsplit(")", 1)[1].split()[0] == "Z"
-        return not is_zombie or len(list((home / "task").iterdir())) > 1
-    except OSError:
-        return False
+    return bool(thread_states(node["pid"]))
 
 
 def end(node, how=signal.SIGKILL):

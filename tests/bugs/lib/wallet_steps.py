@@ -15,7 +15,7 @@ from decimal import Decimal
 
 from lib import ledger_ops as ops
 from lib.known_common import at, audit, epoch, metric, said
-from lib.rig import CHAT, DOLLAR, Cluster, Wallet, binary, chat, need, run, until
+from lib.rig import CHAT, DOLLAR, Cluster, Wallet, binary, chat, freeze, need, run, until
 from lib.tcp_hop import Hop, background
 
 # For a command that makes a proof for each of some hundred deposits. It only ends a hang.
@@ -79,8 +79,7 @@ def reach(cluster, number, seconds=170):
 def during(cluster, number):
     """Awaits that epoch, and pauses the ledger so that it lasts however slow the steps are. They cannot deposit or withdraw."""
     reach(cluster, number)
-    for node in cluster.role("ledger"):
-        os.kill(node["pid"], signal.SIGSTOP)
+    freeze(*(node["pid"] for node in cluster.role("ledger")))
     try:
         yield
     finally:

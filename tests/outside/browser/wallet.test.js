@@ -6,7 +6,7 @@ import { env, kill } from "node:process";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
 import { chromium } from "playwright-core";
-import { cluster, DEPOSIT, patience, run, serve, until } from "../cluster.js";
+import { cluster, DEPOSIT, freeze, patience, run, serve, until } from "../cluster.js";
 
 const PHONE = { width: 360, height: 740 };
 const SLOW = "[sim tokens=1000 pace=300ms]";
@@ -236,7 +236,7 @@ const revived = [];
 after(() => revived.forEach((child) => child.kill("SIGKILL")));
 
 async function frozen(role, work) {
-  for (const { pid } of ofRole(role)) kill(pid, "SIGSTOP");
+  await freeze(ofRole(role).map((node) => node.pid));
   try {
     await work();
   } finally {

@@ -12,7 +12,7 @@ import { ExactEvmScheme } from "@x402/evm/exact/client";
 import { decodePaymentResponseHeader, wrapFetchWithPaymentFromConfig } from "@x402/fetch";
 import { parseSignature, toHex } from "viem";
 
-import { cluster, patience, run, serve, until, wallet } from "../cluster.js";
+import { cluster, freeze, patience, run, serve, until, wallet } from "../cluster.js";
 import { NETWORK, chain, pauper, payee, payer, stage, token, url } from "./chain.js";
 
 const { fetch } = globalThis;
@@ -177,14 +177,13 @@ for (const step of ["after verify", "settle", "after settle", "after eth_getTran
 
 test("billing is killed while the ledger makes its deposit", patience, async () => {
   const ledger = JSON.parse(readFileSync(`${cluster[1]}/cluster.json`)).nodes.filter((node) => node.role === "ledger");
-  const signal = (name) => ledger.forEach((node) => kill(node.pid, name));
   const paid = final(stock, "/topup", { code: newCode(), dollars: 1 });
   try {
-    await at("after settle", () => signal("SIGSTOP"));
+    await at("after settle", () => freeze(ledger.map((node) => node.pid)));
     await until(() => records().some((record) => record.state === "paid"));
     await crash();
   } finally {
-    signal("SIGCONT");
+    for (const node of ledger) kill(node.pid, "SIGCONT");
   }
   assert.equal((await paid)[0], 200);
   await books(1);

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result};
 use quietmeter_deploy::{Cluster, Node};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 use crate::process::STOP_WITH_STDIN;
 
@@ -98,9 +98,9 @@ impl NodeProcess {
     }
 
     pub fn signal(&mut self, signal: Signal) {
-        if let Some(pid) = self.pid().and_then(|pid| Pid::from_raw(pid.try_into().ok()?)) {
+        if let Some(pid) = self.pid() {
             // It fails only if the process has just ended.
-            let _ = kill_process(pid, signal);
+            let _ = super::signal(pid, signal);
         }
     }
 

@@ -4,6 +4,7 @@ mod child;
 mod ports;
 mod prices;
 mod shape;
+mod signals;
 mod trial;
 pub(crate) mod web_wallet;
 
@@ -21,6 +22,7 @@ pub use ports::reserve as reserve_ports;
 pub use prices::{Server, reprice};
 pub use shape::Shape;
 pub(crate) use shape::grow;
+pub use signals::signal;
 pub use trial::{CHAT, chat, eventually};
 
 const POLL: Duration = Duration::from_millis(50);

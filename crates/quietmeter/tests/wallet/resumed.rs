@@ -7,7 +7,6 @@ use quietmeter::local::{Shape, Signal};
 use quietmeter_deploy::NodeRole;
 use quietmeter_protocol::RESUME_TIME;
 use quietmeter_wallet::Options;
-use rustix::process::{Pid, kill_process};
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep};
 
@@ -218,8 +217,7 @@ async fn a_library_callers_pause_loses_nothing_though_its_relay_restarts() -> Re
 }
 
 fn signal(child: &Child, signal: Signal) -> Result<()> {
-    let process = Pid::from_raw(child.id().context("it has ended")?.try_into()?);
-    Ok(kill_process(process.context("it has no id")?, signal)?)
+    Ok(quietmeter::local::signal(child.id().context("it has ended")?, signal)?)
 }
 
 /// A long reply outgrows its gateway's tail. A short one has left the gateway, which then forgets it.
