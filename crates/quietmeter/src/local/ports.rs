@@ -12,7 +12,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
 
-const PORTS: Range<u16> = 10_000..32_752;
+/// They start above 10,080, the highest port that browsers and `fetch` refuse to connect to.
+const PORTS: Range<u16> = 10_096..32_752;
 const BLOCK: u16 = 16;
 
 pub fn reserve(cluster: &Path, count: usize) -> Result<Vec<u16>> {
