@@ -66,7 +66,7 @@ Each had a fresh seed, and the build of its moment.
 | `single --homes --distance 40`, nine faults of regions, relays and gateways | 708175 | 6,169 | Failed, with 53 breaches. All began after 447 s, when the run was moved to two busy cores at a low priority. The seven faults before that broke nothing |
 
 Most of those breaches were limits on time, and the books were exact. But one tool on MCP's older transport was charged, and its app got none of its progress and no result. The server had sent those 29 s before the stream was reset, and no node had failed.
-That is not traced. A guess is that a limit of 30 s ended the stream, which then counted as its client's leaving.
+The guess was that a limit of 30 s ended the stream, which then counted as its client's leaving. [The wallet had such a limit](bugs/stalled-gateway-loses-results.md).
 
 ## Beside the recorder
 

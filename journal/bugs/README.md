@@ -73,6 +73,9 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A killed gateway lost a paid result on MCP's older transport](dead-listener-loses-tool-result.md)
 - [A tool ran and was charged for a stream that had gone](tool-runs-for-a-stream-that-has-gone.md)
 - [A result on MCP's older transport was never parked behind a relay](older-tool-result-is-never-parked.md)
+- [A dead gateway lost a WebSocket's charged messages](dead-gateway-loses-notifications.md)
+- [A gateway that stood still for 30 s lost charged results](stalled-gateway-loses-results.md)
+- [A batch on MCP's older transport was charged before its results](mcp-batch-is-charged-early.md)
 - [A dead shard was a final error behind a relay](dead-shard-final-error.md)
 - [Cheap calls starved a dear one](dear-call-starves.md)
 - [A backend's death before its trailer cost the maximum](death-before-trailer.md)

@@ -17,3 +17,4 @@ The recorder met it twice in 164 orders. Test: `a_result_that_a_relay_may_have_t
 
 **Left.** By reading, a WebSocket has the same gap. An instalment that is used up is settled while the session runs, and what it paid for is lost if the line is out and the gateway then dies before the session has finished.
 Parking would write every Realtime session's audio, so that needs the first option.
+That was wrong, and it has [since been mended](../streams-that-others-pay-for.md) with no such report.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -88,6 +89,7 @@ struct Call {
     /// How many hedges it has had, and the hop for one that is due.
     hedges: Mutex<(u32, Option<Hop>)>,
     grace: Grace,
+    debt: Debt,
     /// If its repeat could collect its answer.
     check: Option<Box<dyn Cloakroom>>,
     _counted: TaskTrackerToken,
@@ -100,6 +102,16 @@ pub struct Grace(Arc<Mutex<Option<Duration>>>);
 impl Grace {
     pub fn set(&self, limit: Option<Duration>) {
         *self.0.lock() = limit;
+    }
+}
+
+/// See [`Resumption::set_owed`].
+#[derive(Clone, Default)]
+pub struct Debt(Arc<AtomicBool>);
+
+impl Debt {
+    pub fn set(&self, is_owed: bool) {
+        self.0.store(is_owed, Relaxed);
     }
 }
 
@@ -161,6 +173,7 @@ impl Pursuit {
             shut_out_at: Mutex::default(),
             hedges: Mutex::default(),
             grace: Grace::default(),
+            debt: Debt::default(),
             check,
             _counted: client.pursuits.token(),
         });
@@ -280,6 +293,10 @@ impl Pursuit {
 
     pub fn grace(&self) -> Grace {
         self.call.grace.clone()
+    }
+
+    pub fn debt(&self) -> Debt {
+        self.call.debt.clone()
     }
 
     /// The refund ticket has been saved.
@@ -812,8 +829,10 @@ impl Tries {
     /// future is dropped.
     async fn next(&mut self) -> Result<Got, &'static str> {
         let Self { call, open, news, are_stops } = self;
-        let poll =
-            |it: &mut Resumption, now| (it.is_stopping() == *are_stops).then(|| it.poll(now))?;
+        let poll = |it: &mut Resumption, now| {
+            it.set_owed(call.debt.0.load(Relaxed));
+            (it.is_stopping() == *are_stops).then(|| it.poll(now))?
+        };
         loop {
             while let Some(action) = call.tell(poll) {
                 open.push(match action {

@@ -143,7 +143,7 @@ pub const CRAMPED_TAIL_BYTES: usize = 64 << 10;
 pub const ROWS_SIXTEENTHS: usize = 4;
 /// A delivered row with a tail up to this size may be packed, and is then counted as so much beside its bytes.
 pub const PACKED_TAIL_BYTES: usize = 48 << 10;
-pub const PACKED_ROW_BYTES: usize = 568;
+pub const PACKED_ROW_BYTES: usize = 584;
 /// How often rows are stowed, each time in a file of their own.
 pub const STOWING_PERIOD: Duration = Duration::from_millis(500);
 /// A resumed answer is read in such pieces,

@@ -86,6 +86,12 @@ impl Calls {
         Some(&*call.id).filter(|it| !it.is_empty())
     }
 
+    /// The id and the price of each call that has a price, and a number for its id.
+    pub fn priced(&self) -> impl Iterator<Item = (u32, Money)> {
+        let priced = self.each.iter().filter(|it| it.price > Money::ZERO);
+        priced.filter_map(|it| Some((it.id.parse().ok()?, it.price)))
+    }
+
     /// The same calls, once their reply has this status.
     pub fn in_a_reply_of(mut self, status: u16) -> Self {
         self.is_answered_here &= status != 202;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, Method};
 use parking_lot::Mutex;
+use quietmeter_client::pursuit::Debt;
 use quietmeter_confine::confined_task;
 use quietmeter_meter::events::{Event, Splitter};
 use quietmeter_meter::limits::{EVENT_BYTES, OPEN_INSTALMENTS, TOP_UP_TIME};
@@ -102,6 +103,7 @@ impl Wallet {
                 open: JoinSet::new(),
                 failure: None,
                 newest: None,
+                tally: Arc::new(Tally { debt: events.answer.debt(), ..Tally::default() }.into()),
             };
             let run = async {
                 tokio::select! {
@@ -155,6 +157,24 @@ impl Events {
     }
 }
 
+/// Tells a session's reply whether to wait for a gateway that is out of reach.
+#[derive(Default)]
+struct Tally {
+    debt: Debt,
+    /// How many instalments are unsettled, and how many have been charged for more than their base fee.
+    open: u32,
+    charged: u32,
+    /// For so many of those, the reply has brought all that they paid for.
+    delivered: u32,
+}
+
+impl Tally {
+    fn change(&mut self, change: impl FnOnce(&mut Self)) {
+        change(self);
+        self.debt.set(self.open > 0 || self.charged > self.delivered);
+    }
+}
+
 struct Payer<'a> {
     wallet: &'a Wallet,
     request: Request,
@@ -164,6 +184,7 @@ struct Payer<'a> {
     failure: Option<Error>,
     /// The number of the last one, and what lives until a gateway has taken it or it has failed.
     newest: Option<(Bytes, Weak<()>)>,
+    tally: Arc<Mutex<Tally>>,
 }
 
 impl Payer<'_> {
@@ -187,6 +208,10 @@ impl Payer<'_> {
                 b"" if !data.is_empty() => _ = heard.send(Heard::Message(data)).await,
                 // One that has been settled may still be waiting for its ticket.
                 b"pay" if self.open.len() < 2 * OPEN_INSTALMENTS => self.pay(data),
+                b"charged" => {
+                    let count = str::from_utf8(&data).ok().and_then(|it| it.parse().ok());
+                    self.tally.lock().change(|it| it.delivered = count.unwrap_or(it.delivered))
+                }
                 b"close" => {
                     let said = String::from_utf8_lossy(&data);
                     let (code, reason) = said.split_once(' ').unwrap_or_default();
@@ -222,13 +247,21 @@ impl Payer<'_> {
         let offer = Arc::new(());
         self.newest = Some((number, Arc::downgrade(&offer)));
         let (wallet, request) = (self.wallet.clone(), self.request.clone());
-        self.open.spawn(async move {
+        let is_charged = async move {
+            let base_fee = wallet.base_fee().await?;
             let mut answer = wallet.call(&request).await?;
             drop(offer);
             // One whose gateway has died is refunded in full, and the session asks for another.
             _ = answer.bytes().await;
-            _ = answer.receipt().await;
-            Ok(())
+            Ok(answer.receipt().await.map_or(true, |it| it.charge > base_fee))
+        };
+        let tally = self.tally.clone();
+        tally.lock().change(|it| it.open += 1);
+        self.open.spawn(async move {
+            let is_charged = is_charged.await;
+            let more = u32::from(matches!(is_charged, Ok(true)));
+            tally.lock().change(|it| (it.open, it.charged) = (it.open - 1, it.charged + more));
+            is_charged.map(drop)
         });
     }
 }

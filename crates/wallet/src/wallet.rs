@@ -354,10 +354,11 @@ impl Wallet {
                 let caller = caller(&request.renumbered()?);
                 let (request, ids) = request.disguised(&self.rpc_calls, calls)?;
                 let paid = call::pay(self, &request, kind, &caller, None);
-                match calls.only_unblocks() {
-                    true => Box::pin(free::unblock(self, &request, paid)).await?.restoring(ids),
-                    false => paid.await?.restoring(ids),
-                }
+                let answer = match calls.only_unblocks() {
+                    true => Box::pin(free::unblock(self, &request, paid)).await?,
+                    false => paid.await?,
+                };
+                answer.restoring(ids, prices.base_fee())
             }
             _ => {
                 let (salted, listener) = self.salted(&request, &prices).await?;

@@ -136,6 +136,10 @@ impl Ids {
         self.session.inspect(|session| self.recent.release(*session, call));
     }
 
+    pub(super) fn let_off(&self) {
+        self.session.inspect(|session| self.recent.let_off(*session, &self.calls));
+    }
+
     /// Takes in the head of the reply, and marks the name of a session in it.
     pub fn begin(&mut self, status: StatusCode, headers: &mut HeaderMap) {
         self.is_answered_elsewhere =
@@ -380,6 +384,21 @@ mod tests {
             }
             assert_eq!(result(&mut reply, &call["id"])?, id);
         }
+        Ok(())
+    }
+
+    #[test]
+    fn a_stream_owes_the_results_that_have_neither_come_nor_been_let_off() -> Result<()> {
+        let recent = wallet();
+        let mut own = stream(&recent, OLDER, OPENING);
+        let listening = own.listening().unwrap();
+        let charged = accepted(&recent, OLDER, 1)?;
+        let (_, mut refunded) = sent(&recent, OLDER, json!({"id": 2, "method": "m"}))?;
+        refunded.begin(StatusCode::ACCEPTED, &mut HeaderMap::new());
+        Restorer::new(refunded).let_off();
+        assert!(listening.is_owed());
+        result(&mut own, &charged)?;
+        assert!(!listening.is_owed() && !listening.is_idle());
         Ok(())
     }
 

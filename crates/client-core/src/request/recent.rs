@@ -68,8 +68,8 @@ struct Memory {
 #[derive(Default)]
 struct Streams {
     count: usize,
-    /// The calls whose results they are to bring.
-    awaited: Vec<Call>,
+    /// The calls whose results they are to bring, and whether each may be charged its price.
+    awaited: Vec<(Call, bool)>,
     /// Their gateway is stopping, and the session cannot outlive them.
     are_finishing: bool,
     /// Where other gateways find the newest.
@@ -100,7 +100,7 @@ impl Recent {
             if awaited.len() + calls.len() > limits::RPC_CALLS {
                 return Err(Error::QueueFull);
             }
-            awaited.extend_from_slice(calls);
+            awaited.extend(calls.iter().map(|call| (call.clone(), true)));
         }
         let kept = calls.iter().filter(|call| call.sent != 0 && call.bytes() <= KEPT_BYTES);
         kept.for_each(|call| newest.push_front((session, call.clone())));
@@ -116,7 +116,14 @@ impl Recent {
     /// No stream need wait for it any more.
     pub(super) fn release(&self, session: Session, call: &Call) {
         if let Some(streams) = self.memory.lock().streams.get_mut(&session) {
-            streams.awaited.retain(|it| it != call);
+            streams.awaited.retain(|(it, _)| it != call);
+        }
+    }
+
+    /// These `calls` have been settled for the base fee at most.
+    pub(super) fn let_off(&self, session: Session, calls: &[Call]) {
+        if let Some(streams) = self.memory.lock().streams.get_mut(&session) {
+            streams.awaited.iter_mut().for_each(|(it, is_paid)| *is_paid &= !calls.contains(it));
         }
     }
 
@@ -124,7 +131,8 @@ impl Recent {
     /// neither is safe to name.
     pub(super) fn find(&self, session: Session, is_it: impl Fn(&Call) -> bool) -> Option<Call> {
         let Memory { newest, streams, .. } = &*self.memory.lock();
-        let awaited = streams.get(&session).and_then(|it| it.awaited.iter().find(|it| is_it(it)));
+        let awaited = streams.get(&session).into_iter().flat_map(|it| &it.awaited);
+        let awaited = awaited.map(|(call, _)| call).find(|it| is_it(it));
         let mut found = newest.iter().filter(|(theirs, call)| *theirs == session && is_it(call));
         let sole = || found.next().filter(|_| found.next().is_none()).map(|(_, call)| call);
         awaited.or_else(sole).cloned()
@@ -166,6 +174,13 @@ impl Listening {
     pub fn is_idle(&self) -> bool {
         let memory = self.recent.memory.lock();
         self.session.and_then(|it| memory.streams.get(&it)).is_none_or(|it| it.awaited.is_empty())
+    }
+
+    /// Whether a result is due on it that has been charged for, or may yet be.
+    pub fn is_owed(&self) -> bool {
+        let memory = self.recent.memory.lock();
+        let streams = self.session.and_then(|it| memory.streams.get(&it));
+        streams.is_some_and(|it| it.awaited.iter().any(|(_, is_paid)| *is_paid))
     }
 
     /// Whether it holds up a stop, and has no result left to bring.

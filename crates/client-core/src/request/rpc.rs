@@ -242,6 +242,11 @@ impl Restorer {
         self.ids.listening.clone()
     }
 
+    /// Its request has been settled for the base fee at most, so no stream [owes](Listening::is_owed) its results.
+    pub fn let_off(&self) {
+        self.ids.let_off()
+    }
+
     /// Takes the next piece, or `None` at the end, and returns what can be passed on.
     pub fn feed(&mut self, piece: Option<&[u8]>) -> Result<Bytes> {
         self.held.extend_from_slice(piece.unwrap_or_default());

@@ -194,6 +194,8 @@ pub struct Resumption {
     is_out_of_reach: bool,
     /// The refund ticket has come before the answer's end.
     was_paid_first: bool,
+    /// Other calls pay for what it brings, and some of that may have yet to come.
+    is_owed: bool,
     /// An earlier process has made the call, and may have paid for it.
     is_inherited: bool,
     /// The owner has been waited for as long as it keeps an answer. Later offers do not begin that anew.
@@ -249,6 +251,7 @@ impl Resumption {
             is_gone: kind == Kind::BuiltIn,
             is_out_of_reach: false,
             was_paid_first: false,
+            is_owed: false,
             is_inherited: false,
             has_waited: false,
             may_put_off: false,
@@ -487,6 +490,11 @@ impl Resumption {
         (self.fate, self.was_paid_first) = (Fate::Paid, true);
     }
 
+    /// Whether something that another call is charged for, or may yet be, has still to come on this answer.
+    pub fn set_owed(&mut self, is_so: bool) {
+        self.is_owed = is_so;
+    }
+
     /// Nothing is left to resume or to stop.
     pub fn end(&mut self) {
         (self.stage, self.search) = (Stage::Over, None);
@@ -691,8 +699,9 @@ impl Resumption {
         }
         // Others are heard, and yet the owner may have the answer that it has charged for.
         let may_have_it = self.is_out_of_reach || self.owner.is_some();
-        let is_walled_in =
-            may_have_it && !self.is_gone && !self.was_paid_first && self.may_be_charged();
+        // If it was paid for first, no refund will ever show that its owner has died.
+        let is_worth_it = !self.was_paid_first || self.is_owed;
+        let is_walled_in = may_have_it && !self.is_gone && is_worth_it && self.may_be_charged();
         self.has_waited |= quiet >= STALL_TIME;
         let waits_on =
             (self.may_be_kept() || is_walled_in || self.is_in_line()) && !self.has_waited;

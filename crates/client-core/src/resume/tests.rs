@@ -495,6 +495,17 @@ fn an_inherited_answer_waits_as_long_and_so_does_a_paid_one_whose_gateway_no_oth
 }
 
 #[test]
+fn an_answer_that_was_paid_for_first_waits_for_its_gateway_only_while_more_is_owed() {
+    for (is_owed, second) in [(false, 30), (true, 600)] {
+        let mut broken = begun(Kind::Paid, 1);
+        broken.paid();
+        broken.set_owed(is_owed);
+        broken.closed(1, 0);
+        assert_eq!(given_up(broken, Some(Word::Missing), Fate::Paid), Some(second));
+    }
+}
+
+#[test]
 fn a_stop_that_no_gateway_hears_is_made_again_for_ten_minutes() {
     let mut machine = begun(Kind::Paid, 1);
     let end = (0..2_000_000).step_by(STEP as usize).find(|&now| {

@@ -9,8 +9,7 @@ use parking_lot::Mutex;
 use quietmeter_meter::HangUp;
 use quietmeter_meter::dialect::mcp::{ADDRESS, ENDPOINT, KEEPER, Results, STOPPING};
 use quietmeter_meter::events::{Event, Splitter};
-use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::finality::Event::Prepaid;
 use super::forward::{Forward, Stop, counted};
@@ -18,7 +17,6 @@ use super::session::unreached;
 use super::settle::Payment;
 use crate::exchange::{Caller, Ending, Trailers};
 use crate::limits;
-use crate::rows::{FirstLink, Rows};
 use crate::sockets::{Address, Awaited, Mail};
 use crate::upstream::BackendReply;
 
@@ -33,12 +31,10 @@ impl<C: Caller> Forward<'_, C> {
         answer.head.headers.push((KEEPER.into(), address.to_string().into_bytes().into()));
         self.begin_open(&mut answer, ticket, Ending::Plain);
         answer.leave_crowd();
-        let (row, handed_over) = (self.row.clone(), Notify::new());
         tokio::select! {
             biased;
             never = read_letters(&mut mail, &awaited) => match never {},
-            never = park_results(rows, row, &handed_over) => match never {},
-            () = self.pass_news_on(answer, address, &awaited, &handed_over) => {}
+            () = self.pass_news_on(answer, address, &awaited) => {}
         }
         // A call's gateway asks only once its server has accepted it, which may be after the stream's end.
         if awaited.lock().close() {
@@ -55,7 +51,6 @@ impl<C: Caller> Forward<'_, C> {
         mut answer: BackendReply,
         address: Address,
         awaited: &Mutex<Awaited>,
-        handed_over: &Notify,
     ) {
         // The head leaves with this comment.
         let mut held = format!("{ADDRESS}{address}\n").into_bytes();
@@ -80,11 +75,7 @@ impl<C: Caller> Forward<'_, C> {
                 return;
             }
             if !answered.is_empty() {
-                if self.hand_over().await {
-                    handed_over.notify_one();
-                } else {
-                    self.park(false).await;
-                }
+                self.secure().await;
                 answered.into_iter().for_each(|id| awaited.lock().end(id));
             }
             if answer.is_done() {
@@ -115,17 +106,6 @@ async fn read_letters(mail: &mut Mail, awaited: &Mutex<Awaited>) -> Infallible {
         awaited.lock().read(letter, answer);
     }
     pending().await
-}
-
-/// A relay takes a result even if the line behind it is dead, and reports on a reply only at its end. So the stream is
-/// parked a little after each result that has been charged, once for all that have come meanwhile (A12).
-async fn park_results(rows: &Rows, row: Option<FirstLink>, handed_over: &Notify) -> Infallible {
-    let Some(row) = row else { return pending().await };
-    loop {
-        handed_over.notified().await;
-        sleep(limits::HANDOVER_TIME).await;
-        rows.park(row.clone(), false).await;
-    }
 }
 
 /// Whether the first event of a stream is the older transport's. `None` until `piece` has shown that.

@@ -1,7 +1,8 @@
 //! A session: one paid call whose reply carries a backend's WebSocket, for as long as instalments cover it.
 //!
 //! The reply is an event stream. Its own events are `open` with the session's address, `pay` with the
-//! number of the instalment that it wants, and `close` with a code and a reason. All others are the server's.
+//! number of the instalment that it wants, `charged` with how many have been charged for what came before, and
+//! `close` with a code and a reason. All others are the server's.
 
 use std::future::pending;
 use std::pin::pin;
@@ -20,7 +21,7 @@ use super::settle::Payment;
 use crate::exchange::{Caller, Ending, Refusal, ReplyHead, Trailers};
 use crate::http::{Fault, header};
 use crate::load::holder::Memory;
-use crate::rows::FirstLink;
+use crate::rows::{FirstLink, Rows, Sequel};
 use crate::sockets::{Address, LEFT, NO_ROOM, STOPPING, Session, UNREACHED};
 use crate::upstream::{Outgoing, Pool, Unopened, WebSocket};
 
@@ -77,7 +78,7 @@ impl<C: Caller> Forward<'_, C> {
     /// It goes on without a caller that has left, since what the work cost is known only at its end.
     async fn converse(&mut self, mut session: Session) {
         let (gateway, mut memory) = (self.gateway, self.holder.memory());
-        let (mut has_left, mut has_room) = (false, true);
+        let (mut has_left, mut has_room, mut offset) = (false, true, 0);
         let mut unreached = pin!(unreached(self.row.clone()));
         loop {
             session.act();
@@ -87,13 +88,17 @@ impl<C: Caller> Forward<'_, C> {
                 session.finish(NO_ROOM);
                 continue;
             }
+            let has_finished = session.has_finished();
+            session.reckon(has_finished);
             let out = std::mem::take(&mut session.out);
             if !has_left && !out.is_empty() {
                 let (caller, out) = (&mut *self.caller, &out);
                 let mut sending = Box::pin(async move { caller.send(out).await.map(|()| caller) });
                 // A caller that held this up for long could keep its instalments from being charged.
                 let Ok(sent) = timeout(TOP_UP_TIME, &mut sending).await else {
-                    return finish_unheard(session, sending, self.holder.memory()).await;
+                    let row = self.row.clone().map(|row| (&gateway.rows, row));
+                    let memory = self.holder.memory();
+                    return finish_unheard(session, (sending, offset, out), row, memory).await;
                 };
                 if sent.is_err() {
                     has_left = true;
@@ -101,12 +106,15 @@ impl<C: Caller> Forward<'_, C> {
                     continue;
                 }
             }
-            drop(out);
+            offset += { out }.len() as u64;
             memory.set(session.memory());
-            if session.has_finished() {
-                break;
+            if session.is_charging() && !has_left {
+                self.secure().await;
             }
             session.settle();
+            if has_finished {
+                break;
+            }
             tokio::select! {
                 () = self.caller.hung_up(), if !has_left => {
                     has_left = true;
@@ -124,10 +132,12 @@ impl<C: Caller> Forward<'_, C> {
     }
 }
 
-/// Finishes and settles a session whose caller is holding up `sending`, and then sends it the rest.
+/// Finishes and settles a session whose caller is holding up the `sending` of `out`, which begins at `offset`, and then
+/// sends it the rest.
 async fn finish_unheard<'a, C: Caller + 'a>(
     mut session: Session,
-    sending: impl Future<Output = Result<&'a mut C, Fault>> + Unpin,
+    (sending, offset, out): (impl Future<Output = Result<&'a mut C, Fault>> + Unpin, u64, &[u8]),
+    row: Option<(&Rows, FirstLink)>,
     mut memory: Memory,
 ) {
     session.finish(UNREACHED);
@@ -152,8 +162,13 @@ async fn finish_unheard<'a, C: Caller + 'a>(
             () = session.wait() => {}
         }
     }
+    session.reckon(true);
     let mut rest = std::mem::take(&mut session.out);
     memory.set(rest.capacity());
+    if let Some((rows, row)) = row.filter(|_| session.is_charging()) {
+        rows.park_so_far(row, Sequel(offset, [out, &rest].concat().into())).await;
+    }
+    session.settle();
     rest.extend(session.close().await.bytes());
     (&mut sending).await;
     if let (MaybeDone::Done(Ok(caller)), false) = (sending, has_left) {

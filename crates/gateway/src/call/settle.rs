@@ -12,7 +12,7 @@ use super::finality::{Event, Finality, Step};
 use super::forward::Forward;
 use crate::exchange::Caller;
 use crate::load::holder::Holder;
-use crate::rows::Receipt;
+use crate::rows::{Receipt, Sequel};
 use crate::takings::Till;
 
 /// A call's money. One that is dropped unsettled is refunded in full.
@@ -173,12 +173,22 @@ impl<C: Caller> Forward<'_, C> {
         }
     }
 
+    /// Comes before another call is charged for what this one's stream has brought so far (A8).
+    pub(super) async fn secure(&mut self) {
+        let (rows, has_left) = (&self.gateway.rows, self.hand_over().await);
+        match self.row.clone() {
+            Some(row) if has_left => rows.park_so_far_unless_confirmed(row),
+            Some(row) => Box::pin(rows.park_so_far(row, Sequel::default())).await,
+            None => {}
+        }
+    }
+
     /// Returns whether all that has been sent would arrive even if this machine died.
-    pub(super) async fn hand_over(&mut self) -> bool {
+    async fn hand_over(&mut self) -> bool {
         self.reads_on_until.is_none() && Box::pin(self.caller.hand_over()).await.is_ok()
     }
 
-    pub(super) async fn park(&mut self, is_whole: bool) {
+    async fn park(&mut self, is_whole: bool) {
         if let Some(row) = self.row.clone() {
             Box::pin(self.gateway.rows.park(row, is_whole)).await
         }

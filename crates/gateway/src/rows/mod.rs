@@ -35,7 +35,7 @@ mod tail;
 mod waybills;
 mod wiped;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -43,12 +43,14 @@ use std::time::Instant;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use metrics::{Counter, counter, gauge};
+use parking_lot::Mutex;
 use quietmeter_ledger_client::Peer;
 use quietmeter_protocol::api::{AWAIT_PATH, Code, GATEWAY_HEADER, RESUME_PATH, STOP_PATH};
 use quietmeter_protocol::waybill::{REPORTS, Report};
 use quietmeter_protocol::{GatewayName, RefundReply, Resume, STALL_TIME};
 use quietmeter_transport::Credentials;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use deed::{End, Head};
@@ -56,8 +58,9 @@ pub use parking::Parking;
 pub use peers::{KNOCK, Wish};
 use peers::{Peers, Question, Session};
 pub use resumable::{FirstLink, Receipt, Resumable};
-use row::{Part, Stored};
-use table::{Table, now};
+pub use row::Sequel;
+use row::{Extent, Part, Stored};
+use table::{Entry, Table, now};
 pub use waybills::{Leg, Waybills, Word};
 
 use crate::exchange::{Caller, Ending, JSON, NO_STORE, Refusal, ReplyHead};
@@ -73,6 +76,8 @@ use crate::sockets::{Address, Letter, Sessions};
 pub struct Rows {
     table: Arc<Table>,
     parking: Arc<Parking>,
+    /// Those that have [charged bytes](row::Row::has_charged_bytes), and when each is parked. The soonest comes first.
+    charged: Mutex<VecDeque<(Instant, Arc<Entry>)>>,
     /// For stowed rows.
     space: Option<Space>,
     pub peers: Peers,
@@ -115,6 +120,7 @@ impl Rows {
             resumes: counter!("quietmeter_gateway_resumes_total"),
             waybills: Waybills::new(first_seed),
             linking_since: OnceLock::new(),
+            charged: Mutex::default(),
             table,
             parking,
             space,
@@ -167,26 +173,60 @@ impl Rows {
             let (parking, heir) = (self.parking.clone(), heir.clone());
             tokio::spawn(async move {
                 let is_parked = parking
-                    .park(&entry, End::Broken, heir.map(|it| |record| it.park(record)))
+                    .park(
+                        &entry,
+                        Extent::Kept(End::Broken),
+                        heir.map(|it| |record| it.park(record)),
+                    )
                     .await;
                 entry.change(|row| {
                     row.stored = if is_parked { Stored::Parked } else { Stored::Refused }
                 });
             });
         }
+        let next = || self.charged.lock().pop_front_if(|(at, _)| *at <= then);
+        for (_, entry) in std::iter::from_fn(next) {
+            let extent = Extent::Unconfirmed(Sequel::default());
+            let is_in_doubt = entry.write(|row| {
+                row.has_charged_bytes = false;
+                !row.parked_part(&extent).is_empty()
+            });
+            is_in_doubt.then(|| self.begin_parking(entry, extent));
+        }
     }
 
     /// Parks the answer of a call that is about to be settled. Its body `is_whole` if only its ticket is to follow.
-    /// It waits a short time at most, since a call that is not settled is free.
     pub async fn park(&self, FirstLink { entry, .. }: FirstLink, is_whole: bool) {
-        if entry.look(|row| row.is_worth_parking() && row.head().is_some()) {
-            let end = if is_whole { End::Whole(Default::default()) } else { End::Broken };
-            let (parking, heir) = (self.parking.clone(), self.peers.heir());
-            let parked = tokio::spawn(async move {
-                parking.park(&entry, end, heir.map(|it| |record| it.park(record))).await
-            });
+        let end = if is_whole { End::Whole(Default::default()) } else { End::Broken };
+        self.park_briefly(entry, Extent::Kept(end)).await
+    }
+
+    /// Parks a stream so far as it has come, since another call is about to be charged for that.
+    pub async fn park_so_far(&self, FirstLink { entry, .. }: FirstLink, sequel: Sequel) {
+        self.park_briefly(entry, Extent::Unconfirmed(sequel)).await
+    }
+
+    /// The same in a little while, once for all charges until then. A relay takes bytes even if the line behind it is
+    /// dead, and reports on a reply only at its end.
+    pub fn park_so_far_unless_confirmed(&self, FirstLink { entry, .. }: FirstLink) {
+        if !entry.write(|row| std::mem::replace(&mut row.has_charged_bytes, true)) {
+            self.charged.lock().push_back((now() + limits::HANDOVER_TIME, entry));
+        }
+    }
+
+    /// It waits a short time at most, since a call that is not settled is free.
+    async fn park_briefly(&self, entry: Arc<Entry>, extent: Extent) {
+        if let Some(parked) = self.begin_parking(entry, extent) {
             _ = timeout(limits::PARKING_TIME, parked).await;
         }
+    }
+
+    fn begin_parking(&self, entry: Arc<Entry>, extent: Extent) -> Option<JoinHandle<bool>> {
+        entry.look(|row| row.is_worth_parking() && row.head().is_some()).then_some(())?;
+        let (parking, heir) = (self.parking.clone(), self.peers.heir());
+        Some(tokio::spawn(async move {
+            parking.park(&entry, extent, heir.map(|it| |record| it.park(record))).await
+        }))
     }
 
     /// Waits for the last `calls` of a gateway that has stopped listening, and then until each row has gone or has an heir.

@@ -641,13 +641,13 @@ impl Session {
         let session = self.clone();
         let send = Box::new(move |part| session.try_answer(number, part));
         let (tap, session) = (Tap { send, turn, window: window.clone() }, self.clone());
-        let has_dropped = move |row: &Row| wish != Wish::Stop && row.has_dropped(turn, offset);
+        let lacks = move |row: &Row| wish != Wish::Stop && row.lacks(turn, offset);
         let (found, table) = (self.table.find(token), self.table.clone());
         let parked = match &found {
-            Some(entry) if !entry.look(has_dropped) => Err(Unread::NotHere),
+            Some(entry) if !entry.look(lacks) => Err(Unread::NotHere),
             _ => self.parking.read(token, move |row| {
                 let is_longer = row.piece_at(offset).is_some();
-                table.adopt(token, row, |earlier| is_longer && has_dropped(earlier))
+                table.adopt(token, row, |earlier| is_longer && lacks(earlier))
             }),
         };
         let missing = gateway.map_or(Part::Unknown, |_| self.missing());
@@ -708,6 +708,7 @@ impl Session {
                     taken,
                     Reader { table: session.table.clone(), entry: entry.clone(), turn },
                 )),
+                Part::Unknown => return Err(session.missing()),
                 other => return Err(other),
             },
         };

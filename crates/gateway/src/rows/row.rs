@@ -1,5 +1,6 @@
 //! One answer's rules: who gets it, what is kept of it, and for how long. No clock or lock is involved.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -85,6 +86,25 @@ pub enum Stored {
     Refused,
 }
 
+/// What a [copy](Row::copy) has of its row.
+pub enum Extent {
+    /// All that is kept, and this end if it has none yet.
+    Kept(End),
+    /// What its caller has not confirmed. That is enough for a stream that other calls pay for, which no repeat collects.
+    Unconfirmed(Sequel),
+}
+
+/// Bytes of a body from this offset on, which its call has and its row may have had no room for.
+#[derive(Default)]
+pub struct Sequel(pub u64, pub Bytes);
+
+impl Sequel {
+    fn after(&self, offset: u64) -> &[u8] {
+        let known = offset.checked_sub(self.0).expect("the copy would have a hole");
+        self.1.get(known as usize..).unwrap_or_default()
+    }
+}
+
 /// All that outlives a connection.
 pub struct Row {
     pub is_paid: bool,
@@ -113,6 +133,12 @@ pub struct Row {
     is_sought: bool,
     /// How much of the body the present or the last link has been given.
     sent: u64,
+    /// How much of it its caller has said that it has.
+    confirmed: u64,
+    /// Another call has been charged for bytes that only the next machine is known to have.
+    pub has_charged_bytes: bool,
+    /// It was read from a disk, and its stream may have gone on since it was written.
+    is_provisional: bool,
     pub handover: Handover,
     /// Only trailers are to follow.
     pub has_its_body: bool,
@@ -152,6 +178,9 @@ impl Row {
             has_its_body: false,
             stored: Stored::No,
             sent,
+            confirmed: 0,
+            has_charged_bytes: false,
+            is_provisional: false,
             end,
             is_closed,
             ticket,
@@ -175,7 +204,10 @@ impl Row {
 
     /// One that was parked, with all of its `body` that was.
     pub fn unparked(deed: Deed, body: &[u8], now: Instant) -> Self {
+        // Any other is parked only once all that there will be of it has been sent.
+        let is_provisional = matches!(deed.end, End::Broken) && deed.head.ticket.is_some();
         let mut row = Self::of(Deed { time_left: STALL_TIME, ..deed }, now);
+        row.is_provisional = is_provisional;
         row.restore(body);
         (row.stored, row.is_sought, row.sent) = (Stored::Parked, true, row.tail.kept().start);
         row
@@ -196,24 +228,36 @@ impl Row {
         self.stored == Stored::Due && self.is_worth_parking()
     }
 
-    /// How much of its body a [copy](Self::copy) has.
-    pub fn parked_bytes(&self) -> usize {
-        (self.tail.kept().end - self.tail.kept().start).min(PARKED_BYTES as u64) as usize
+    /// The part of its body that a [copy](Self::copy) has.
+    pub fn parked_part(&self, extent: &Extent) -> Range<u64> {
+        let Range { start, end } = *self.tail.kept();
+        let (start, end) = match extent {
+            Extent::Kept(_) => (start, end),
+            Extent::Unconfirmed(sequel) => {
+                (start.max(self.confirmed), end + sequel.after(end).len() as u64)
+            }
+        };
+        start.max(end.saturating_sub(PARKED_BYTES as u64))..end
     }
 
-    /// What is parked of it, with this `end` if it has none yet.
-    pub fn copy(&mut self, end: End) -> Option<(Deed, Wiped)> {
+    /// What is parked of it.
+    pub fn copy(&mut self, extent: Extent) -> Option<(Deed, Wiped)> {
         self.is_worth_parking().then(|| self.unpack_for_now())?;
-        let (bytes, deed) = (self.parked_bytes(), self.describe(end, Duration::ZERO)?);
-        let start = self.tail.kept().end - bytes as u64;
-        let body = if bytes > 0 { self.tail.read(start, bytes) } else { Vec::new() };
-        Some((Deed { start, ..deed }, Wiped(body)))
+        let (Range { start, .. }, kept) = (self.parked_part(&extent), self.tail.kept().end);
+        let (end, sequel) = match &extent {
+            Extent::Kept(end) => (end.clone(), &[][..]),
+            Extent::Unconfirmed(sequel) => (End::Broken, sequel.after(kept.max(start))),
+        };
+        let deed = Deed { start, ..self.describe(end, Duration::ZERO)? };
+        let own = Wiped(if start < kept { self.tail.read(start, usize::MAX) } else { Vec::new() });
+        Some((deed, if sequel.is_empty() { own } else { Wiped([&own, sequel].concat()) }))
     }
 
-    /// Whether a request with this turn would take it, if only it still had these bytes, which a disk may.
-    pub fn has_dropped(&self, turn: u32, offset: u64) -> bool {
-        let is_dropped = offset < self.tail.kept().start && turn > self.turn;
-        is_dropped && self.stored == Stored::Parked && !self.is_closed
+    /// Whether a request with this turn would take it, if only it had the bytes from `offset` on, which a disk may.
+    pub fn lacks(&self, turn: u32, offset: u64) -> bool {
+        let kept = self.tail.kept();
+        let is_lacking = offset < kept.start || (self.is_provisional && offset >= kept.end);
+        is_lacking && turn > self.turn && self.stored == Stored::Parked && !self.is_closed
     }
 
     /// Whether a gateway that stops should offer it to another now. Its report has had time to come.
@@ -270,7 +314,7 @@ impl Row {
 
     /// What its sent bytes may take even when memory is short (A7).
     pub fn owed(&self) -> usize {
-        let std::ops::Range { start, end } = OWED_TAIL_BYTES;
+        let Range { start, end } = OWED_TAIL_BYTES;
         match (self.is_paid, self.is_events) {
             (false, _) => 0,
             (true, false) => end,
@@ -544,7 +588,12 @@ impl Row {
         let is_due =
             self.is_paid && self.asked.replace(now).is_none_or(|last| now >= last + ASKING_PERIOD);
         let (kept, is_newest) = (self.tail.kept().clone(), turn > self.turn);
-        self.turn = self.turn.max(turn);
+        // Only the stream's own gateway can say that it runs, or has no more.
+        if self.is_provisional && !(is_newest && offset < kept.end) {
+            return Part::Unknown;
+        }
+        (self.turn, self.confirmed) =
+            (self.turn.max(turn), self.confirmed.max(offset.min(kept.end)));
         let is_broken_there = matches!(self.end, Some((End::Broken, _))) && offset == kept.end;
         if is_newest && is_broken_there {
             self.word.1 = Word::Arrived;
@@ -748,6 +797,22 @@ mod tests {
             [word, Word::Promised].into_iter().for_each(|word| row.hear(2, word));
             assert!(!row.holds_up_a_drain(late));
         }
+    }
+
+    #[test]
+    fn a_copy_has_each_unconfirmed_byte_once_and_a_provisional_one_gives_way_to_a_later() {
+        let (mut row, now) = (begun(), Instant::now());
+        row.push(b"0123456", 999);
+        row.ask(0, 2, false, now);
+        row.ask(0, 1, false, now);
+        let (deed, body) = row.copy(Extent::Unconfirmed(Sequel(5, "56789".into()))).unwrap();
+        assert_eq!((deed.start, &*body), (2, &b"23456789"[..]));
+        assert_eq!(row.copy(Extent::Kept(End::Broken)).unwrap().0.start, 0);
+
+        let mut copy = Row::unparked(deed, &body, now);
+        assert!(!copy.lacks(2, 10));
+        copy.is_provisional = true;
+        assert_eq!([1, 2, 9, 10, 11].map(|at| copy.lacks(2, at)), [true, false, false, true, true]);
     }
 
     #[test]

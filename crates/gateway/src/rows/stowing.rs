@@ -177,7 +177,9 @@ mod tests {
                         assert!(resume(&table, number, *turn).await == Some(answer(number)));
                     }
                     3 => table.unconfirmed(now() + RESUME_TIME).iter().for_each(|entry| {
-                        let (_, body) = entry.change(|row| row.copy(End::Broken)).unwrap();
+                        let (_, body) = entry
+                            .change(|row| row.copy(crate::rows::row::Extent::Kept(End::Broken)))
+                            .unwrap();
                         assert!(*body == answer(entry.token.0[0]));
                         entry.pack_if_crowded();
                     }),

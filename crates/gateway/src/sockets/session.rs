@@ -65,6 +65,9 @@ pub struct Session {
     /// How many instalments have come, and when the next was last asked for.
     lent: u32,
     asked_at: Option<Instant>,
+    /// Those that are about to be settled, with their charges, and how many have had a charge in all.
+    due: Vec<(Answer, u64)>,
+    charged: u32,
     /// Since when it has needed an instalment, and how long it waits for one.
     short_since: Option<Instant>,
     patience: Duration,
@@ -98,6 +101,8 @@ impl Session {
             ticks,
             lent: 0,
             asked_at: None,
+            due: Vec::new(),
+            charged: 0,
             short_since: None,
             patience: TOP_UP_TIME,
             finishing: None,
@@ -117,7 +122,7 @@ impl Session {
         self.finishing.is_none()
     }
 
-    /// Whether nothing is left but to send `out` and [close](Self::close).
+    /// Whether nothing is left but to send `out`, settle and [close](Self::close).
     pub fn has_finished(&self) -> bool {
         self.finishing.as_ref().is_some_and(|Finishing { deadline, .. }| {
             self.is_cut_off
@@ -202,16 +207,33 @@ impl Session {
         limits.into_iter().filter(|(is_passed, _)| *is_passed).for_each(|(_, it)| self.finish(it));
     }
 
-    /// Settles the instalments that are due. Call it only once `out` has been sent.
-    pub fn settle(&mut self) {
-        while let Some((answer, used)) = self.meter.due(self.began.elapsed()) {
-            _ = answer.send(used);
+    /// Sets aside the instalments that are due, which are all once it `has_finished`, and tells the caller.
+    pub fn reckon(&mut self, has_finished: bool) {
+        let (before, now) = (self.due.len(), self.began.elapsed());
+        match has_finished {
+            true => self.due.extend(self.meter.cover.end()),
+            false => self.due.extend(std::iter::from_fn(|| self.meter.due(now))),
+        }
+        let charged = self.due[before..].iter().filter(|(_, used)| *used > 0).count() as u32;
+        if charged > 0 {
+            self.charged += charged;
+            self.out.extend(format!("event: charged\ndata: {}\n\n", self.charged).bytes());
         }
     }
 
-    /// Settles every instalment, and returns the last event.
+    /// Whether [`Self::settle`] would charge anything.
+    pub fn is_charging(&self) -> bool {
+        self.due.iter().any(|(_, used)| *used > 0)
+    }
+
+    /// Settles those that are set aside. Call it only once `out` would outlive this machine.
+    pub fn settle(&mut self) {
+        self.due.drain(..).for_each(|(answer, used)| _ = answer.send(used));
+    }
+
+    /// Returns the last event.
     pub async fn close(mut self) -> String {
-        self.meter.cover.end().for_each(|(answer, used)| _ = answer.send(used));
+        assert!(self.due.is_empty() && self.meter.cover.left() == 0, "its work would be free");
         self.socket.close().await;
         format!("event: close\ndata: {}\n\n", self.finishing.expect("it has finished").close)
     }

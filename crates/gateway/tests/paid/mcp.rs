@@ -4,9 +4,9 @@ use std::future::pending;
 
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use quietmeter_meter::dialect::mcp::{KEEPER, STREAM};
-use quietmeter_protocol::api::RESUME_PATH;
-use quietmeter_protocol::request_digest_with;
+use quietmeter_meter::dialect::mcp::{ADDRESS, KEEPER, STREAM};
+use quietmeter_protocol::api::{RESUME_HEADER, RESUME_PATH};
+use quietmeter_protocol::{Resume, request_digest_with};
 use quietmeter_testkit::until;
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
@@ -85,12 +85,12 @@ async fn older_stream(stage: &Stage, call: &Call) -> (http::Response<Incoming>, 
     (begun, socket, address)
 }
 
-/// The status and the charge of a tool, or of a batch of one, that names this `stream`. Its server accepts
+/// The status and the charge of a tool, or of a batch of two, that names this `stream`. Its server accepts
 /// anything, and then does this `work`.
 async fn tool_for(stage: &Stage, stream: &str, in_a_batch: bool, work: impl Future) -> (u16, u64) {
     let Stage { rig, gateway, .. } = stage;
-    let body = json!({"id": 1, "method": "tools/call", "params": {"name": "cheap"}});
-    let call = Call::post("/mcp", if in_a_batch { json!([body]) } else { body });
+    let tool = |id: u32| json!({"id": id, "method": "tools/call", "params": {"name": "cheap"}});
+    let call = Call::post("/mcp", if in_a_batch { json!([tool(1), tool(2)]) } else { tool(1) });
     let (named, body) = ([(STREAM, stream.as_bytes())], call.body.as_bytes());
     let digest = request_digest_with(&rig.deployment.id(), "POST", "/mcp", [&[]; 3], body, named);
     let spend = rig.prove_digest(digest, rig.claim());
@@ -112,8 +112,10 @@ async fn tool_for(stage: &Stage, stream: &str, in_a_batch: bool, work: impl Futu
 #[tokio::test]
 async fn a_tool_whose_stream_has_gone_is_refused_unpaid() {
     let stage = Stage::start(ROUTE).await;
-    let (begun, socket, stream) = older_stream(&stage, &stage.rig.pay(Call::get("/mcp"))).await;
-    assert_eq!(tool_for(&stage, &stream, true, async {}).await, (202, BASE_FEE + 1_000_000));
+    let (begun, mut socket, stream) = older_stream(&stage, &stage.rig.pay(Call::get("/mcp"))).await;
+    let both = event(r#"[{"id":1,"result":1},{"id":2,"result":2}]"#);
+    let batch = tool_for(&stage, &stream, true, socket.write_all(both.as_bytes())).await;
+    assert_eq!(batch, (202, BASE_FEE + 2_000_000));
 
     // A gateway that has restarted knows its name, and none of its earlier streams.
     let forgotten = format!("{}-{:032x}", stream.split_once('-').unwrap().0, 1);
@@ -128,6 +130,46 @@ async fn a_tool_whose_stream_has_gone_is_refused_unpaid() {
             "{stream} {in_a_batch}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_batch_is_charged_only_for_the_results_that_have_left() {
+    let stage = Stage::start(ROUTE).await;
+    let one = event(r#"{"id":2,"result":"found"}"#);
+    for (results, price) in [("", 0), (&one, 1_000_000)] {
+        let (_open, mut socket, stream) =
+            older_stream(&stage, &stage.rig.pay(Call::get("/mcp"))).await;
+        let last_words = async move { socket.write_all(results.as_bytes()).await };
+        assert_eq!(tool_for(&stage, &stream, true, last_words).await, (202, BASE_FEE + price));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_a_running_stream_has_what_is_unconfirmed_and_never_says_that_it_is_all() {
+    let stage @ Stage { rig, gateway, .. } = &Stage::start(ROUTE).await;
+    let (call, mut turns) = Turns::of(rig, gateway, Call::get("/mcp"));
+    let (lost, mut socket, stream) = older_stream(stage, &call).await;
+    drop(lost);
+    let start = format!("{ADDRESS}{stream}\nevent: endpoint\ndata: /mcp\n\n").len();
+    let touch = Resume { turn: 0, offset: start as u64, ..turns.0 }.to_header();
+    let touch = Call::post(RESUME_PATH, "").with(RESUME_HEADER, &touch);
+    assert_eq!(touch.to(gateway).await.refusal(), "409 in_progress");
+    let result = event(r#"{"id":1,"result":"found"}"#);
+    let tool = tool_for(stage, &stream, false, socket.write_all(result.as_bytes())).await;
+    assert_eq!(tool, (202, BASE_FEE + 1_000_000));
+    let dir = dir_of(rig, gateway);
+    until("it is parked", async || parked_in(&dir).len() > 4096).await;
+
+    // It cannot reach the stream's gateway, which may well be alive.
+    let heir = on_a_copy_of(rig, &dir).await;
+    let mut resume = async || turns.next(RESUME_PATH, start).begin(&heir).await;
+    until("its disk has been read", async || resume().await.status() == 200).await;
+    read_past(&mut resume().await, &result).await;
+    let end = start + result.len();
+    for ask in [touch, turns.next(RESUME_PATH, end), turns.next(RESUME_PATH, end + 1)] {
+        assert_eq!(ask.to(&heir).await.refusal(), "503 answer_unreachable");
+    }
+    assert_eq!(turns.next(RESUME_PATH, start - 1).to(&heir).await.refusal(), "410 answer_gone");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
-use quietmeter_client::pursuit::{Grace, Pursuit};
+use quietmeter_client::pursuit::{Debt, Grace, Pursuit};
 use quietmeter_client::reply::{Reply, is_event_stream, media_type};
 use quietmeter_meter::Tokens;
 use quietmeter_protocol::api::{
@@ -68,6 +68,8 @@ pub struct Answer {
     pursuit: Option<Pursuit>,
     filter: Option<TicketFilter>,
     restorer: Option<Restorer>,
+    /// With a `restorer`, what its calls cost if none is served.
+    base_fee: Money,
     listener: Option<Listener>,
     cap: Option<CapWatch>,
     payment: Payment,
@@ -119,6 +121,7 @@ impl Answer {
             rest: reply.rest,
             pursuit: reply.pursuit,
             restorer: None,
+            base_fee: Money::ZERO,
             listener: None,
             is_read: false,
             is_a_models: false,
@@ -159,6 +162,10 @@ impl Answer {
         self.pursuit.as_ref().map(Pursuit::grace).unwrap_or_default()
     }
 
+    pub(crate) fn debt(&self) -> Debt {
+        self.pursuit.as_ref().map(Pursuit::debt).unwrap_or_default()
+    }
+
     /// For a `HEAD`, which is sent as a `GET`.
     pub(crate) fn without_body(self) -> Self {
         Self { start: Bytes::new(), rest: None, pursuit: None, ..self }
@@ -168,10 +175,17 @@ impl Answer {
         Self { listener, ..self }
     }
 
-    pub(crate) fn restoring(mut self, mut ids: Ids) -> Self {
+    pub(crate) fn restoring(mut self, mut ids: Ids, base_fee: Money) -> Self {
         ids.begin(self.status, &mut self.headers);
         self.headers.remove(CONTENT_LENGTH);
-        Self { restorer: Some(Restorer::new(ids)), ..self }
+        (self.restorer, self.base_fee) = (Some(Restorer::new(ids)), base_fee);
+        self.let_off_if_unpaid();
+        self
+    }
+
+    fn let_off_if_unpaid(&self) {
+        let is_unpaid = matches!(&self.payment, Payment::Done(it) if it.0.charge <= self.base_fee);
+        self.restorer.iter().filter(|_| is_unpaid).for_each(Restorer::let_off);
     }
 
     /// The next piece of the body, as soon as it arrives.
@@ -219,10 +233,11 @@ impl Answer {
 
     /// Ends a stream that only listens, in good order, once it is over.
     async fn next_piece_of(&mut self, listening: &Listening) -> Result<Option<Bytes>> {
-        let grace = self.grace();
+        let (grace, debt) = (self.grace(), self.debt());
         let is_over = async {
             while !listening.is_over() {
                 grace.set(listening.is_idle().then_some(limits::LISTENERS_GRACE));
+                debt.set(listening.is_owed());
                 sleep(LISTENING_PERIOD).await;
             }
         };
@@ -459,6 +474,7 @@ impl Answer {
             settled,
         )));
         self.lease = None;
+        self.let_off_if_unpaid();
         self.pursuit.iter().for_each(Pursuit::settled);
         Ok(())
     }

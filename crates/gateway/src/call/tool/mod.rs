@@ -9,11 +9,11 @@ mod reply;
 use std::future::pending;
 use std::time::Duration;
 
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, join_all};
 use quietmeter_meter::dialect::mcp;
 use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Epoch, STALL_TIME};
+use quietmeter_protocol::{Epoch, Money, STALL_TIME};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +30,9 @@ use crate::{Gateway, limits};
 
 /// A call that ends this soon after a switch is settled as usual.
 const SWITCH_GRACE: Duration = Duration::from_secs(3);
+
+/// A call's id and its price.
+type Priced = (u32, Money);
 
 /// A session's stream, at whichever gateway.
 #[derive(Clone, Copy)]
@@ -60,25 +63,38 @@ impl Stream<'_> {
         timeout(limits::SOCKET_ASKING_TIME, asking).await.ok()?
     }
 
-    /// What is due for a call that its server has `accepted`, once its result has left or is lost.
+    /// Tells it of these `calls` for the URL with this `ending`, and returns those whose results it will bring.
+    /// `None` if it has ended or is out of reach.
+    async fn expect(self, calls: Vec<Priced>, ending: &str) -> Option<Vec<Priced>> {
+        let notes = calls.iter().map(|(id, _)| Note::Expect(*id, ending.into()));
+        let notes = notes.chain(calls.is_empty().then(Note::probe));
+        let words = join_all(notes.map(|note| self.ask_once_linked(note))).await;
+        let words: Vec<_> = words.into_iter().map(Option::flatten).collect::<Option<_>>()?;
+        Some(calls.into_iter().zip(words).filter(|(_, word)| *word == 1).map(|it| it.0).collect())
+    }
+
+    /// What is due for a request that its server has `accepted`, once the result of each of its `calls` has left or is lost.
     async fn charge(
         self,
-        id: u32,
+        calls: &[Priced],
         accepted: Charge,
         tariff: Tariff,
         floor: Option<Epoch>,
     ) -> Charge {
-        let deadline = async {
+        let deadline = || async move {
             tokio::select! {
                 () = self.gateway.stopping.cancelled() => {}
                 () = outlived(self.gateway, floor) => {}
                 () = sleep(STALL_TIME) => {}
             }
         };
-        match verdict(|| self.ask(Note::Await(id)), deadline).await {
-            Due::Price => accepted,
-            Due::BaseFee => tariff.failed(),
-            Due::Nothing => tariff.undelivered(),
+        let judge = |&(id, _): &Priced| verdict(move || self.ask(Note::Await(id)), deadline());
+        let verdicts = join_all(calls.iter().map(judge)).await;
+        let lost = calls.iter().zip(&verdicts).filter(|(_, due)| **due != Due::Price);
+        match lost.fold(accepted.amount, |amount, ((_, price), _)| amount.saturating_sub(*price)) {
+            amount if amount > tariff.failed().amount => Charge { amount, ..accepted },
+            _ if verdicts.contains(&Due::Nothing) => tariff.undelivered(),
+            _ => tariff.failed(),
         }
     }
 }
@@ -111,25 +127,24 @@ impl<C: Caller> Forward<'_, C> {
         }
         // Only the server's own head can name a new session, and until then the server may ask for nothing.
         let calls = expected.calls.as_ref().filter(|it| stream.is_some() || !it.opens_a_session());
-        let id = calls.and_then(|it| it.sole_id()).map(str::to_owned);
-        let id = id.filter(|_| self.caller.takes_trailers());
+        let calls = calls.filter(|_| self.caller.takes_trailers());
         let has_a_price = payment.tariff.abandoned().amount > payment.tariff.failed().amount;
-        let mut awaited = stream.zip(id.as_ref().and_then(|it| it.parse().ok()));
-        let mut is_confirmed = false;
+        let mut awaited = None;
         if let Some(stream) = stream.filter(|_| has_a_price) {
             let target = &request.head.target;
             let ending = &target[target.find('?').unwrap_or(0)..];
-            let note = awaited.map_or_else(Note::probe, |(_, id)| Note::Expect(id, ending.into()));
+            let priced = calls.into_iter().flat_map(|it| it.priced()).collect();
             // Its server may not know yet that the stream has gone, and would run the call for nobody.
-            let Some(word) = stream.ask_once_linked(note).await.flatten() else {
+            let Some(taken) = stream.expect(priced, ending).await else {
                 let cause = "this MCP session's stream has ended or is out of reach, so the call was not made";
                 let refusal = Refusal::new(Code::BackendFailed, cause).worth_a_new_call();
                 return self.refuse(refusal, Event::Failed(Failure::Undelivered), payment).await;
             };
-            is_confirmed = word == 1;
+            awaited = (!taken.is_empty()).then_some((stream, taken));
         }
-        awaited.take_if(|_| !is_confirmed);
-        let Some(id) = id else {
+        // An error of the gateway's own is for all of a batch.
+        let id = calls.and_then(|it| it.sole_id()).or(awaited.as_ref().map(|_| "null"));
+        let Some(id) = id.map(str::to_owned) else {
             return drop(Box::pin(self.begin(pool, request, expected, payment)).await);
         };
         let (keeper, orders) = mpsc::unbounded_channel();
@@ -153,7 +168,7 @@ async fn keep(
     (gateway, floor): (&Gateway, Option<Epoch>),
     mut orders: mpsc::UnboundedReceiver<Order<'_>>,
     released: impl Future<Output = ()>,
-    awaited: Option<(Stream<'_>, u32)>,
+    awaited: Option<(Stream<'_>, Vec<Priced>)>,
     shared: &Shared<'_, impl Caller>,
 ) {
     let Some(Order::Keep(mut payment)) = orders.recv().await else { return shared.settled(None) };
@@ -161,8 +176,8 @@ async fn keep(
     payment.note(Event::Answering(Some(tariff.abandoned())));
     let due = async {
         let Order::Settle(charge) = orders.recv().await? else { return None };
-        let awaited = awaited.filter(|_| charge == tariff.abandoned());
-        let later = awaited.map(|(stream, id)| stream.charge(id, charge, tariff, floor));
+        let awaited = awaited.as_ref().filter(|_| charge == tariff.abandoned());
+        let later = awaited.map(|(stream, calls)| stream.charge(calls, charge, tariff, floor));
         Some(OptionFuture::from(later).await.unwrap_or(charge))
     };
     let is_wanted_early = async {

@@ -19,8 +19,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::deed::End;
-use super::row::Row;
+use super::row::{Extent, Row};
 use super::table::{Entry, now};
 use super::waybills::Name;
 use crate::limits::{LEAST_RECORD_BYTES, PARKED_READS, PARKING_MEMORY_SHARE, PARKING_ROOM_FACTOR};
@@ -59,19 +58,20 @@ impl Parking {
         }
     }
 
-    /// Parks a row, with this `end` if it has none yet. `heir` takes its record to another disk. Returns whether any disk has it.
+    /// Parks so much of a row. `heir` takes its record to another disk. Returns whether any disk has it.
     pub async fn park<F: Future<Output = bool>>(
         &self,
         entry: &Entry,
-        end: End,
+        extent: Extent,
         heir: Option<impl FnOnce(Bytes) -> F>,
     ) -> bool {
         let (mut is_here, mut is_there) = (false, false);
         let work = async {
             (self.shelf.is_started() || heir.is_some()).then_some(())?;
-            let bytes = (entry.look(Row::parked_bytes) + LEAST_RECORD_BYTES).min(self.room);
+            let part = entry.look(|row| row.parked_part(&extent));
+            let bytes = ((part.end - part.start) as usize + LEAST_RECORD_BYTES).min(self.room);
             let _counted = self.copies.acquire_many(bytes as u32).await;
-            let ((deed, body), token) = (entry.change(|row| row.copy(end))?, entry.token);
+            let ((deed, body), token) = (entry.change(|row| row.copy(extent))?, entry.token);
             entry.pack_if_crowded();
             let record = spawn_blocking(move || record::seal(token, &deed, &body)).await.ok()?;
             let record = Bytes::from(record);
