@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, Stream, StreamExt};
+use http::StatusCode;
 use parking_lot::Mutex;
 use quietmeter_confine::confined_task;
 use quietmeter_meter::socket::SUBSCRIBE;
@@ -225,6 +226,26 @@ fn errors(request: &Value, error: &Value) -> String {
         .to_string()
 }
 
+/// What the app is sent for the provider's reply to a `request`. It is empty if no answer is due. On a socket only an id
+/// tells which call something is for, so a call whose reply has none would wait for ever.
+fn answer_to(request: &Value, status: StatusCode, body: &[u8]) -> String {
+    let has_an_id = |it: &Value| !it["id"].is_null();
+    let names_a_call =
+        |it: &Value| it.as_array().map_or(has_an_id(it), |all| all.iter().any(has_an_id));
+    let is_json = matches!(body.trim_ascii_start(), [b'{' | b'[', ..] | [0xef, 0xbb, 0xbf, ..]);
+    if status.is_success() && (is_json || !names_a_call(request)) {
+        return String::from_utf8_lossy(body).into();
+    }
+    match serde_json::from_slice::<Value>(body).unwrap_or_default() {
+        said if said[0].get("id").is_some() => String::from_utf8_lossy(body).into(),
+        said if said["error"]["code"].is_i64() => errors(request, &said["error"]),
+        _ => errors(
+            request,
+            &own_error(FINAL, &format!("the provider answered {status}, with no result")),
+        ),
+    }
+}
+
 impl Way {
     /// Makes the paid `call`, whose JSON is `text`.
     async fn call(self, call: Value, text: Bytes) {
@@ -235,17 +256,7 @@ impl Way {
             self.desk.call(&request, &stay.guest).await
         };
         let reply = match reply.await {
-            Ok((status, body)) if status.is_success() => String::from_utf8_lossy(&body).into(),
-            Ok((status, body)) => {
-                match serde_json::from_slice::<Value>(&body).unwrap_or_default() {
-                    said if said[0].get("id").is_some() => String::from_utf8_lossy(&body).into(),
-                    // On a socket, only its id tells which call an error is for.
-                    said if said["error"]["code"].is_i64() => errors(&call, &said["error"]),
-                    _ => {
-                        errors(&call, &own_error(FINAL, &format!("the provider answered {status}")))
-                    }
-                }
-            }
+            Ok((status, body)) => answer_to(&call, status, &body),
             Err(cause) => errors(&call, &own_error(FINAL, &self.wallet.explain(&cause))),
         };
         match reply.is_empty() {
@@ -311,5 +322,26 @@ impl Way {
                     .await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_gets_an_answer_under_its_id_even_if_its_reply_has_none() {
+        let (call, notice) = (json!({"id": 7, "method": "m"}), json!({"method": "m"}));
+        for (request, at) in [(call.clone(), ""), (json!([call]), "/0")] {
+            for body in ["", "\n", "OK"] {
+                let answer = answer_to(&request, StatusCode::OK, body.as_bytes());
+                let answer: Value = serde_json::from_str(&answer).unwrap_or_default();
+                let answer = answer.pointer(at).unwrap_or(&answer);
+                assert_eq!((&answer["id"], &answer["error"]["code"]), (&7.into(), &FINAL.into()));
+            }
+        }
+        let result = r#"{"id":7,"result":NaN}"#;
+        assert_eq!(answer_to(&call, StatusCode::OK, result.as_bytes()), result);
+        assert_eq!(answer_to(&notice, StatusCode::NO_CONTENT, b""), "");
     }
 }
