@@ -228,6 +228,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Knowing an MCP call again without remembering it](mcp-marks.md).
 - [Keeping an MCP call's claim beside its reply](mcp-keepers.md), to settle it later or sooner.
 - [Streams that other calls pay for](streams-that-others-pay-for.md) are kept and waited for like any paid answer.
+- [The last rows of ranks 1 and 2](last-losses.md): three attempts, and why none is in the product.
 - [A call that stays open locks little more than its price](calls-lock-little.md), so no tool is charged early to free its money.
 - [Thousands of open calls in one proxy](thousands-of-open-calls.md). A purse has 256 lanes, so purses and lanes shrink as calls pile up.
 - [Giving the purses' jobs their own states](states-of-the-purses.md). Lanes guard their money, and hashes of the model's traces check a rearrangement.

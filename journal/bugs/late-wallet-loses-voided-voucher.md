@@ -43,7 +43,7 @@ In each, a twin history got its ticket and spent it, and the store has pruned th
 
 ## Can the keepers end it?
 
-No. This was argued from the rules, and nothing was built.
+No. This was argued from the rules. Other rules were [later tried in the model](../last-losses.md).
 
 The keepers already record each telling before anyone hears it (W7), so no restore or rollback loses one. That they now hold the deposits too adds nothing here.
 With notes, what is left begins with the loss of those very lists, and the cases from before notes were told by ledgers that recorded nothing.

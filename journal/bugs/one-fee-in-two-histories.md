@@ -32,7 +32,7 @@ That is worse than one base fee in two histories, each of which still adds up to
 | Other ways | Why not |
 |---|---|
 | More chance in the salt | The store's record and the refund ticket have no more room, so it needs new formats of both |
-| Chance in the reserve | A merge's second half sends all that its lane has, so each would leave dust |
+| Chance in the reserve | A merge's second half sends all that its lane has, so each would leave dust. For a cancel [it works, and costs too much](../last-losses.md) |
 | A nonce that is fixed for each device | Devices have no names, so one pair in 60,000 would collide every time |
 | Disown a spend that was answered with `already_spent` | A spend that was sent twice gets that too, and its fee would then be in no history |
 
