@@ -7,6 +7,7 @@ import typing
 from collections.abc import Callable, Sequence
 
 LOGS = pathlib.Path("target/logs")
+USUAL_CORES = 32
 
 
 class Kind(enum.Enum):
@@ -51,6 +52,10 @@ class Job:
     judge: Callable[[int, str], Verdict] = by_status
     # The jobs that are known only once it has passed, given its output.
     brings: Callable[[str], list["Job"]] = lambda _: []
+
+    def limit(self, cores: int) -> float:
+        """A pure job may stand still until all others have ended, which takes hours on a few cores."""
+        return self.most_seconds * max(1, USUAL_CORES / cores if self.kind == Kind.PURE else 1)
 
     @property
     def log(self) -> pathlib.Path:

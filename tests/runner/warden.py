@@ -49,7 +49,8 @@ def watch(job: Job, cores: Collection[int], shared: pathlib.Path) -> int:
         os.environ.update(QUIETMETER_TEST_KEYS=str(shared / "keys"), QUIETMETER_TEST_DATA=str(shared))
     child = subprocess.Popen(job.argv, cwd=job.directory, stdin=subprocess.DEVNULL)
     signal.signal(signal.SIGALRM, signal.default_int_handler)
-    signal.alarm(int(job.most_seconds))
+    most_seconds = job.limit(len(cores))
+    signal.alarm(int(most_seconds))
     try:
         # Orphans are reaped at once, since a test may wait for one's id to go.
         while (ended := os.wait())[0] != child.pid:
@@ -61,7 +62,7 @@ def watch(job: Job, cores: Collection[int], shared: pathlib.Path) -> int:
         child.send_signal(signal.SIGINT)
         with contextlib.suppress(subprocess.TimeoutExpired):
             child.wait(SECONDS_TO_CLEAN_UP)
-        print(f"\nstopped, by an interrupt or for taking over {job.most_seconds:.0f} s", flush=True)
+        print(f"\nstopped, by an interrupt or for taking over {most_seconds:.0f} s", flush=True)
         return HUNG
     finally:
         signal.alarm(0)
