@@ -10,11 +10,13 @@ MOST_SECONDS = 3 * 3600
 
 def jobs() -> list[Job]:
     tests = ["cargo", "test", *CARGO, "--no-run", "--message-format", "json-render-diagnostics"]
+    # The simulator's own program is left out, since no script runs it.
+    release = ["cargo", "build", "--release", *CARGO, "--bin=quietmeter", "--bin=quietmeter-lab"]
     return [
         Job(name, argv, Kind.BUILD, needs, MOST_SECONDS)
         for name, argv, needs in [
             (TOOLS, ["tests/runner/tools"], []),
-            (RELEASE, ["cargo", "build", "--release", *CARGO], []),
+            (RELEASE, release, []),
             (TESTS, tests, []),
             (WEB, ["bash", "-ec", "web/build; cd tests/outside/viem; source ../node.sh"], [TOOLS]),
         ]
