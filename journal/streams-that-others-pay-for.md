@@ -56,7 +56,7 @@ A wallet waits ten minutes for a gateway that others cannot reach, but learns of
 | **Wait while something that is charged, or still unsettled, has yet to come** | Chosen. The calls that pay do have refunds, so a death still shows |
 
 For MCP the wallet knows which results have come. For a session it could not know which bytes an instalment had paid for, so the stream now has the event `charged` before each settlement. Released wallets skip it.
-A guess by time would have held an idle subscription for ten minutes, if its gateway died within a minute of a routine instalment.
+`dead-gateway-holds-sessions-up` checks that both still end about 30 s after a death. A guess by time would have held an idle subscription for ten minutes, if its gateway died within a minute of a routine instalment.
 
 ## What it costs
 

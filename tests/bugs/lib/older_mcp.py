@@ -35,8 +35,8 @@ class Server(Scripted):
         self.begin("text/plain", ("Content-Length", 0), status=202)
 
 
-def session(wallet):
-    link = http.client.HTTPConnection(urllib.parse.urlsplit(wallet.proxy).netloc, timeout=60)
+def session(wallet, patience=60):
+    link = http.client.HTTPConnection(urllib.parse.urlsplit(wallet.proxy).netloc, timeout=patience)
     link.request("GET", "/sse", headers={"Accept": "text/event-stream"})
     events = (line[5:].strip().decode() for line in link.getresponse() if line.startswith(b"data:"))
     return next(events), events

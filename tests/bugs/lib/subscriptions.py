@@ -2,9 +2,13 @@
 
 import queue
 import socket
+from collections.abc import Iterator
+from typing import Any
 
-from lib import socket_ends
+from lib import older_mcp, socket_ends
+from lib.connectors_shop import Shop
 from lib.known_common import control
+from lib.rig import Wallet
 
 PRICE = 1_000_000
 PRICES = """
@@ -14,6 +18,7 @@ api = "json-rpc"
 methods = { "*" = "$0" }
 notification_price = "$0.001"
 """
+SHARED_PRICES = older_mcp.PRICES + PRICES
 INSTALMENT = 1000
 orders: queue.Queue[queue.Queue[tuple[int, int]]] = queue.Queue()
 
@@ -30,9 +35,18 @@ class Node(socket_ends.Talking):
         peer.receive()
 
 
+class SharedServer(Node, older_mcp.Server):
+    """It also speaks MCP's older transport."""
+
+    def do_GET(self) -> None:
+        if self.path == "/sse":
+            self.server.stream_port = self.client_address[1]
+        super().do_GET()
+
+
 class Subscription:
-    def __init__(self, proxy: str) -> None:
-        self.app = socket_ends.dial(proxy, "/")
+    def __init__(self, proxy: str, patience: float = 60) -> None:
+        self.app = socket_ends.dial(proxy, "/", patience)
         self.app.send({"jsonrpc": "2.0", "id": 1, "method": "eth_subscribe", "params": ["logs"]})
         control("result" in self.app.receive(), "no subscription began")
         self.wishes = orders.get()
@@ -48,3 +62,15 @@ class Subscription:
             count += 1
         self.app.link.shutdown(socket.SHUT_RDWR)
         return count
+
+
+def sessions_at_one_gateway(
+    shop: Shop, wallet: Wallet, patience: float = 60
+) -> tuple[dict[str, Any], Subscription, str, Iterator[str]]:
+    """That gateway, a subscription, and an MCP session's endpoint and events."""
+    logs = Subscription(wallet.proxy, patience)
+    gateway = socket_ends.gateway_at(shop, shop.backend.session_port)
+    while True:
+        endpoint, events = older_mcp.session(wallet, patience)
+        if socket_ends.gateway_at(shop, shop.backend.stream_port) == gateway:
+            return gateway, logs, endpoint, events

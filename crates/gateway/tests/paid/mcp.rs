@@ -1,10 +1,11 @@
 //! What the gateway does for MCP beyond JSON-RPC. `tests/outside/mcp` has the real SDKs.
 
 use std::future::pending;
+use std::time::Duration;
 
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use quietmeter_meter::dialect::mcp::{ADDRESS, KEEPER, STREAM};
+use quietmeter_meter::dialect::mcp::{ADDRESS, KEEPER, STOPPING, STREAM};
 use quietmeter_protocol::api::{RESUME_HEADER, RESUME_PATH};
 use quietmeter_protocol::{Resume, request_digest_with};
 use quietmeter_testkit::until;
@@ -142,6 +143,20 @@ async fn a_batch_is_charged_only_for_the_results_that_have_left() {
         let last_words = async move { socket.write_all(results.as_bytes()).await };
         assert_eq!(tool_for(&stage, &stream, true, last_words).await, (202, BASE_FEE + price));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_stops_charges_no_tool_before_its_result() {
+    let stage = Stage::start(ROUTE).await;
+    let (mut begun, socket, stream) = older_stream(&stage, &stage.rig.pay(Call::get("/mcp"))).await;
+    let server_ends = async {
+        stage.gateway.shutdown.cancel();
+        read_past(&mut begun, str::from_utf8(STOPPING).unwrap()).await;
+        // Time for a charge that would come too early.
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        drop(socket);
+    };
+    assert_eq!(tool_for(&stage, &stream, false, server_ends).await, (202, BASE_FEE));
 }
 
 #[tokio::test(flavor = "multi_thread")]

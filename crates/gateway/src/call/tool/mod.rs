@@ -83,7 +83,6 @@ impl Stream<'_> {
     ) -> Charge {
         let deadline = || async move {
             tokio::select! {
-                () = self.gateway.stopping.cancelled() => {}
                 () = outlived(self.gateway, floor) => {}
                 () = sleep(STALL_TIME) => {}
             }

@@ -22,7 +22,7 @@ enum Event {
     /// The stream's gateway dies, and starts again with no link.
     Kill,
     Relink,
-    /// The call's gateway stops, or its generation or its time has ended.
+    /// The call's generation or its time has ended.
     Deadline,
     /// The call's gateway runs. The first time, the server has just accepted the call.
     Moment,
