@@ -21,6 +21,8 @@ impl Numbers for Four {
     const SLOTS: usize = 4;
     /// Two in each, by halves of a limb.
     type Choices = [Self; 4];
+    // SAFETY: any bits are valid in a vector.
+    const NO_CHOICES: Self::Choices = unsafe { std::mem::zeroed() };
 
     fn engine() -> Option<Engine> {
         Engine::avx2()
@@ -74,7 +76,7 @@ impl Numbers for Four {
     }
 
     fn square_repeatedly(&mut self, count: usize) {
-        self.0 = unsafe { squared(self.0, count) };
+        (0..count).for_each(|_| unsafe { square_in_place(&mut self.0) });
     }
 
     #[inline(always)]
@@ -97,8 +99,9 @@ impl Numbers for Four {
         self.chosen_from_shared(&from_fn(|slot| 2 * (slot ^ distance) as u8 + 1), 0)
     }
 
-    fn choices(numbers: [&Self; 8]) -> Self::Choices {
-        from_fn(|pair| Self(unsafe { paired(numbers[2 * pair].0, &numbers[2 * pair + 1].0) }))
+    #[inline(always)]
+    fn add_to(&self, choices: &mut Self::Choices, place: usize) {
+        unsafe { put_half(&mut choices[place / 2].0, &self.0, place % 2) }
     }
 
     #[inline(always)]
@@ -224,14 +227,22 @@ fn set_product(result: &mut Limbs, a: &Limbs, b: &Limbs) {
 #[target_feature(enable = "avx2")]
 #[inline(never)]
 fn square(a: &Limbs) -> Limbs {
-    square_here(a)
+    square_of(|i| a[i])
 }
 
-/// `a` may be three times as large as a tidy one.
+#[target_feature(enable = "avx2")]
+#[inline(never)]
+fn square_in_place(a: &mut Limbs) {
+    *a = square_of(|i| a[i]);
+}
+
+/// The number may be three times as large as a tidy one. It comes as a closure so that each caller has its
+/// own copy of this, which writes the result where it belongs.
 #[target_feature(enable = "avx2")]
 #[inline]
-fn square_here(a: &Limbs) -> Limbs {
-    let (mut wrapped, mut columns) = (*a, [splat(0); 10]);
+fn square_of(limb: impl Fn(usize) -> __m256i) -> Limbs {
+    let (mut a, mut wrapped, mut columns) = ([splat(0); 10], [splat(0); 10], [splat(0); 10]);
+    unroll!(j { a[j] = limb(j); });
     unroll!(j { wrapped[j] = times_19(a[j]); });
     unroll!(i {
         let doubled = _mm256_add_epi64(a[i], a[i]);
@@ -278,14 +289,6 @@ fn is_zero(a: Limbs) -> u8 {
 }
 
 #[target_feature(enable = "avx2")]
-fn squared(mut a: Limbs, count: usize) -> Limbs {
-    for _ in 0..count {
-        a = square_here(&a);
-    }
-    a
-}
-
-#[target_feature(enable = "avx2")]
 #[inline]
 fn times_small(mut a: Limbs, factor: u64) -> Limbs {
     unroll!(i { a[i] = _mm256_mul_epu32(a[i], splat(factor)); });
@@ -314,9 +317,10 @@ fn select(mask: Mask, if_set: &Limbs, mut otherwise: Limbs) -> Limbs {
 }
 
 #[target_feature(enable = "avx2")]
-fn paired(mut low: Limbs, high: &Limbs) -> Limbs {
-    unroll!(i { low[i] = _mm256_or_si256(low[i], _mm256_slli_epi64::<32>(high[i])); });
-    low
+#[inline]
+fn put_half(pair: &mut Limbs, number: &Limbs, half: usize) {
+    let shift = splat(32 * half as u64);
+    unroll!(i { pair[i] = _mm256_or_si256(pair[i], _mm256_sllv_epi64(number[i], shift)); });
 }
 
 /// One less than each rank, and the slots that have none.

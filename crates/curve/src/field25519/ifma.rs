@@ -20,6 +20,8 @@ pub struct Eight(Limbs);
 impl Numbers for Eight {
     const SLOTS: usize = 8;
     type Choices = [Self; 8];
+    // SAFETY: any bits are valid in a vector.
+    const NO_CHOICES: Self::Choices = unsafe { std::mem::zeroed() };
 
     fn engine() -> Option<Engine> {
         Engine::ifma()
@@ -71,7 +73,7 @@ impl Numbers for Eight {
     }
 
     fn square_repeatedly(&mut self, count: usize) {
-        self.0 = unsafe { squared(self.0, count) };
+        unsafe { square_repeatedly(&mut self.0, count) }
     }
 
     #[inline(always)]
@@ -93,8 +95,9 @@ impl Numbers for Eight {
         self.chosen_from_shared(&std::array::from_fn(|slot| (slot ^ distance) as u8 + 1), 0)
     }
 
-    fn choices(numbers: [&Self; 8]) -> Self::Choices {
-        numbers.map(|it| *it)
+    #[inline(always)]
+    fn add_to(&self, choices: &mut Self::Choices, place: usize) {
+        choices[place] = *self;
     }
 
     #[inline(always)]
@@ -268,11 +271,10 @@ fn is_zero(a: Limbs) -> u8 {
 }
 
 #[target_feature(enable = "avx512f,avx512ifma")]
-fn squared(mut a: Limbs, count: usize) -> Limbs {
+fn square_repeatedly(a: &mut Limbs, count: usize) {
     for _ in 0..count {
-        a = square(a);
+        *a = square(*a);
     }
-    a
 }
 
 #[target_feature(enable = "avx512f,avx512ifma")]

@@ -25,6 +25,17 @@ pub type Word = [u8; 32];
 /// In each slot, which of eight numbers to take: from 1 to 8, or 0 for none.
 pub(crate) type Ranks = [u8; MOST_SLOTS];
 
+/// Compiles a block of formulas for the instructions of `$numbers`.
+macro_rules! kernel {
+    ($numbers:ty, $body:expr) => {
+        <$numbers>::kernel(
+            #[inline(always)]
+            || $body,
+        )
+    };
+}
+pub(crate) use kernel;
+
 /// One number modulo 2^255 - 19 in each slot.
 ///
 /// A number is *tidy* if its carries have been made. All functions take and return tidy ones, unless
@@ -33,6 +44,7 @@ pub(crate) trait Numbers: Copy + Send + Sync + 'static {
     const SLOTS: usize;
     /// Eight numbers for each slot, of size 3.
     type Choices: Copy + Send + Sync;
+    const NO_CHOICES: Self::Choices;
 
     /// The one that has these instructions, if this processor does.
     fn engine() -> Option<Engine>;
@@ -67,7 +79,8 @@ pub(crate) trait Numbers: Copy + Send + Sync + 'static {
     fn select(mask: Mask, if_set: &Self, otherwise: &Self) -> Self;
     /// Each slot gets the number of the one whose place differs by the bit `distance`.
     fn exchanged(&self, distance: usize) -> Self;
-    fn choices(numbers: [&Self; 8]) -> Self::Choices;
+    /// Fills a `place` that is still empty, which is one less than its rank.
+    fn add_to(&self, choices: &mut Self::Choices, place: usize);
     /// The small number `otherwise` where there is no rank. The result may only be multiplied, subtracted
     /// from zero or selected, and then multiplied.
     fn chosen(choices: &Self::Choices, ranks: &Ranks, otherwise: u64) -> Self;
@@ -131,12 +144,14 @@ pub(crate) trait Numbers: Copy + Send + Sync + 'static {
         })
     }
 
-    /// To the power of 2^`squarings`, times `other`.
+    /// To the power of 2^`squarings`, times `other`. It squares at least once.
     #[inline(never)]
     fn raised(&self, squarings: usize, other: &Self) -> Self {
-        let mut power = *self;
-        power.square_repeatedly(squarings);
-        power.times(other)
+        kernel!(Self, {
+            let mut power = self.square();
+            power.square_repeatedly(squarings - 1);
+            power.times(other)
+        })
     }
 
     /// The power whose exponent is 250 ones, and the eleventh. Each `ones` has so many as its exponent.
@@ -157,14 +172,3 @@ pub(crate) trait Numbers: Copy + Send + Sync + 'static {
         ones.raised(5, &eleventh)
     }
 }
-
-/// Compiles a block of formulas for the instructions of `$numbers`.
-macro_rules! kernel {
-    ($numbers:ty, $body:expr) => {
-        <$numbers>::kernel(
-            #[inline(always)]
-            || $body,
-        )
-    };
-}
-pub(crate) use kernel;

@@ -156,12 +156,22 @@ fn double<N: Numbers>([x, y, z, t]: &mut Points<N>, count: usize) {
 
 /// From once to eight times each point.
 pub fn multiples<N: Numbers>(row: &Points<N>) -> Table<N> {
-    let (mut all, mut multiple) = ([addend(row); 8], *row);
-    for i in 1..8 {
-        gain(&mut multiple, &all[0]);
-        all[i] = addend(&multiple);
-    }
-    from_fn(|part| N::choices(all.each_ref().map(|it| &it[part])))
+    let (mut table, once, mut multiple) = (const { [N::NO_CHOICES; 4] }, addend(row), *row);
+    kernel!(N, {
+        for place in 0..8 {
+            let mut parts = &once;
+            let later;
+            if place > 0 {
+                gain(&mut multiple, &once);
+                later = addend(&multiple);
+                parts = &later;
+            }
+            for (part, choices) in parts.iter().zip(&mut table) {
+                part.add_to(choices, place);
+            }
+        }
+    });
+    table
 }
 
 /// `part` chooses a part of the addend, given that of the identity.

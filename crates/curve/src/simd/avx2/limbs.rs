@@ -243,12 +243,26 @@ pub(super) fn karatsuba(reals: &Wide, imaginaries: &Wide, sums: &Wide) -> [Wide;
     parts
 }
 
-/// Divides by `R`: twelve limbs are replaced at once by their worth modulo p, and two are cleared by
-/// Montgomery's method.
+/// Divides by `R`.
 #[inline(never)]
 #[target_feature(enable = "avx2")]
 pub(super) fn reduce(wide: &Wide) -> Limbs {
-    let wide = wide.as_flattened();
+    reduced(|| wide)
+}
+
+/// The same in place, where a result that is returned would be copied.
+#[inline(never)]
+#[target_feature(enable = "avx2")]
+pub(super) fn set_reduced(result: &mut Limbs, wide: &Wide) {
+    *result = reduced(|| wide);
+}
+
+/// Twelve limbs are replaced at once by their worth modulo p, and two are cleared by Montgomery's method.
+/// The product comes as a closure so that each caller has its own copy of this.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn reduced<'a>(wide: impl FnOnce() -> &'a Wide) -> Limbs {
+    let wide = wide().as_flattened();
     // Each column is raised by 2^63, so that its carry takes one unsigned shift and comes out too
     // large by `EXCESS`. The columns wait for one another, and a signed shift would be three steps.
     const EXCESS: i64 = 1 << (63 - BITS);

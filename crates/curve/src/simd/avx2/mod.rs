@@ -171,8 +171,8 @@ impl super::Limbs for Avx2 {
             return slots!(Self::complex_dot(sum, Some(so_far), rest));
         }
         let [real, imaginary] = &karatsuba(&so_far[0], &so_far[1], &so_far[2]);
-        sum.real.0.0 = reduce(real);
-        sum.imaginary.0.0 = reduce(imaginary);
+        limbs::set_reduced(&mut sum.real.0.0, real);
+        limbs::set_reduced(&mut sum.imaginary.0.0, imaginary);
     }
 }
 
