@@ -129,8 +129,12 @@ impl<'a> Object<'a> {
     pub fn edited(&self, remove: &[&str], set: &[(&str, String)]) -> String {
         let replaced = |key| remove.contains(&key) || set.iter().any(|(name, _)| *name == key);
         let kept = self.members().filter(|(key, _)| !replaced(key)).map(|(k, v)| (k, v.get()));
-        let mut json = String::from("{");
-        for (key, value) in kept.chain(set.iter().map(|(key, value)| (*key, value.as_str()))) {
+        let all = Vec::from_iter(kept.chain(set.iter().map(|(key, value)| (*key, value.as_str()))));
+        // Growing would copy the prompt again, and leave it in twice the room.
+        let length = all.iter().map(|(key, value)| key.len() + value.len() + r#","":"#.len());
+        let mut json = String::with_capacity(length.sum::<usize>() + "{}".len());
+        json.push('{');
+        for (key, value) in all {
             if json.len() > 1 {
                 json.push(',');
             }
