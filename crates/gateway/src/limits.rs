@@ -268,8 +268,9 @@ pub const CATCHING_UP_TIME: Duration = Duration::from_millis(250);
 pub const SIGNED_TOGETHER: usize = 32;
 /// Signing is at most a fifth of the work, so one thread does it for so many that verify.
 pub const THREADS_PER_SIGNER: usize = 2;
-/// How long a ticket that follows its reply may wait for others to share a batch.
+/// How long a ticket that follows its reply may wait for others to share a batch, from so many a second on.
 pub const SIGNED_WITHIN: Duration = Duration::from_millis(8);
+pub const CROWDED_TICKETS: u32 = 500;
 
 /// Proofs in one batch.
 pub const BATCH: usize = 128;
