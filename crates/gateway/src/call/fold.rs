@@ -55,6 +55,9 @@ impl Default for Fold {
 }
 
 impl Fold {
+    /// So much of its start, with a lock before it, is all that [`Self::drain`] touches.
+    pub const DRAINED_BYTES: usize = size_of::<usize>() + std::mem::offset_of!(Self, form);
+
     /// For more events like the last that `meter` was fed, which came as `raw` and leaves as `shown`.
     pub fn like(raw: &[u8], shown: &[u8], meter: &StreamMeter) -> Option<(Self, Shown)> {
         let form = Form::of(raw)?;
