@@ -48,6 +48,26 @@ async fn renew_gives_every_lane_a_whole_lifetime() -> Result<()> {
 }
 
 #[tokio::test]
+async fn renew_reaches_every_provider_also_after_one_that_fails() -> Result<()> {
+    let (testbed, main, epoch) = two_young_lanes().await?;
+    let (cli, gateway) = (Cli(testbed.scratch("w")), &testbed.gateways()[0]);
+    let added = wallet_via(&testbed, "w/providers/zenith", &[gateway]).await?;
+    added.balance().await?;
+    let later = step(&testbed).await?;
+    assert!(later > epoch && added.balance().await?.last_epoch < Some(later + LIFETIME));
+    std::fs::create_dir(cli.0.join("providers/damaged"))?;
+    std::fs::write(cli.0.join("providers/damaged/wallet"), "")?;
+
+    assert_fails_with(cli.run(&["renew"]).await, "not renewed: damaged\n");
+    for wallet in [main, added] {
+        assert!(wallet.balance().await?.last_epoch >= Some(later + LIFETIME));
+    }
+    let said = String::from_utf8(cli.command(&["balance"]).output().await?.stderr)?;
+    assert!(said.contains("--provider NAME shows that of damaged, zenith"), "{said}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn renew_fails_again_for_as_long_as_it_cannot_renew() -> Result<()> {
     let (mut testbed, ..) = two_young_lanes().await?;
     ["store-0", "store-1"].into_iter().for_each(|name| testbed.process(name).kill());

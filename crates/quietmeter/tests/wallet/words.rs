@@ -133,3 +133,22 @@ async fn a_device_finds_a_deposit_to_the_code_of_a_lost_one_among_many() -> Resu
     let has_it = async || Ok((first.balance().await?.balance > 5 * DOLLAR).then_some(()));
     eventually("the first device has the deposit", has_it).await
 }
+
+#[tokio::test]
+async fn the_command_that_a_new_wallet_names_shows_its_own_words() -> Result<()> {
+    let testbed = start().await;
+    let (cli, gateway) = (Cli(testbed.scratch("ann's wallets")), &testbed.gateways()[0]);
+    for (command, name) in [(&["init"][..], "default"), (&["add", "acme"], "acme")] {
+        let said = String::from_utf8(cli.command(command).arg(gateway).output().await?.stderr)?;
+        let named = said.split('`').find(|it| it.ends_with(" words")).context(said.clone())?;
+        let mut shell = Command::new("sh");
+        shell.args([
+            "-c",
+            &named.replacen("quietmeter", r#""$0""#, 1),
+            env!("CARGO_BIN_EXE_quietmeter"),
+        ]);
+        let shown = shell.env("HOME", testbed.scratch("home")).output().await?.stdout;
+        assert_eq!(String::from_utf8(shown)?, cli.run(&["--provider", name, "words"]).await?);
+    }
+    Ok(())
+}

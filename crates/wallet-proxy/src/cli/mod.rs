@@ -13,10 +13,10 @@ mod words;
 
 use std::ffi::OsString;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use quietmeter_protocol::{AmountError, DeploymentId, Money, Payee, Provider};
 use quietmeter_wallet::{Error, Options, Setup, Wallet, WhichPayout};
 
@@ -142,7 +142,7 @@ enum Command {
     Allowances(allowances::Command),
     /// Take back spends that were signed and never arrived
     Cancel,
-    /// Give all the credit a whole lifetime from now, for a base fee a lane
+    /// Give all the credit, with every provider, a whole lifetime from now. It costs some base fees
     Renew,
     /// Take back the money that other copies of the wallet hold, as after a restore, and show the exact balance
     Gather,
@@ -196,7 +196,7 @@ struct InitArgs {
 
 #[derive(Debug, clap::Args)]
 struct RouteArgs {
-    /// The provider's gateways
+    /// One of the provider's relays, or else its gateways, which then see this machine's address once
     #[arg(value_name = "URL")]
     gateways: Vec<String>,
     /// Go through this relay in place of those that the deployment names. May be repeated
@@ -293,7 +293,8 @@ fn print(result: impl std::fmt::Display) -> anyhow::Result<()> {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let default = || Some(std::env::home_dir()?.join(".quietmeter/wallet"));
-    let main = args.dir.or_else(default).context("name the wallet's directory with --dir")?;
+    let main =
+        args.dir.clone().or_else(default).context("name the wallet's directory with --dir")?;
     let (providers, chosen) = (&Providers::at(&main), args.provider);
     let name = match (&args.command, chosen.clone()) {
         (Command::Add { .. } | Command::Pin { .. }, Some(_)) => {
@@ -306,6 +307,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         (
             Command::Pin { .. }
             | Command::Call { .. }
+            | Command::Renew
             | Command::Spending(_)
             | Command::Serve { .. }
             | Command::Run { .. },
@@ -321,11 +323,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Command::Init(init) | Command::Add { init, .. } => {
             let wallet = Wallet::init_with(dir, init.setup()?, options).await?;
             say(&wallet.status()?.summary());
-            let which =
-                if name.is_default() { String::new() } else { format!(" --provider {name}") };
+            let command = command_for(args.dir.as_deref(), &name);
             say(&format!(
-                "made a wallet in {}. Write down the 24 words from `quietmeter wallet{which} words`, which are its \
-                 backup. Then run `topup 5`, or fund a code from `deposit-code`",
+                "made a wallet in {}. Write down the 24 words from `{command} words`, which are its backup. Then run \
+                 `{command} topup 5`, or fund a code from `{command} deposit-code`",
                 dir.display()
             ));
             print(format_args!("deployment {}", wallet.deployment_id()))
@@ -360,6 +361,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Command::DepositCode => deposit_code(&open(options)?).await,
         Command::Balance { json, catch_up } => {
             let wallet = open(options)?;
+            if let [_, others @ ..] = &providers.among(chosen)?[..]
+                && !others.is_empty()
+            {
+                let others = Vec::from_iter(others.iter().map(Name::to_string)).join(", ");
+                say(&format!(
+                    "this is the default wallet's. --provider NAME shows that of {others}"
+                ));
+            }
             if catch_up {
                 wallet.assume_copied().await?;
             }
@@ -381,12 +390,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Command::Cancel => {
             print(format_args!("spends taken back: {}", open(options)?.cancel().await?))
         }
-        Command::Renew => {
-            let wallet = open(options)?;
-            print(format_args!("base fees paid: {}", wallet.renew().await?))?;
-            wallet.reclaim().await?.into_iter().for_each(|it| say(&show::deadline(it)));
-            Ok(())
-        }
+        Command::Renew => renew(providers, chosen, options).await,
         Command::Gather => {
             let wallet = open(options)?;
             say(&format!("base fees paid: {}", wallet.gather().await?));
@@ -426,6 +430,41 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             std::process::exit(status?)
         }
     }
+}
+
+/// How a command for this wallet begins. With less, a hint would lead to another wallet's words or money.
+fn command_for(dir: Option<&Path>, name: &Name) -> String {
+    let dir = dir.map(|it| format!(" --dir '{}'", it.display().to_string().replace('\'', r"'\''")));
+    let provider = name.if_added().map(|it| format!(" --provider {it}"));
+    format!("quietmeter wallet{}{}", dir.unwrap_or_default(), provider.unwrap_or_default())
+}
+
+/// A provider that is down must not let the credit with the others expire.
+async fn renew(
+    providers: &Providers,
+    chosen: Option<Name>,
+    options: Options,
+) -> anyhow::Result<()> {
+    let renew = async |name: &Name, label: &str| {
+        let options = Options { provider: name.if_added(), ..options.clone() };
+        let wallet = Wallet::open_with(&providers.dir_of(name), options)?;
+        print(format_args!("{label}base fees paid: {}", wallet.renew().await?))?;
+        let deadline = wallet.reclaim().await?.map(show::deadline);
+        deadline.into_iter().for_each(|it| say(&format!("{label}{it}")));
+        anyhow::Ok(())
+    };
+    let (names, mut failed) = (providers.among(chosen)?, Vec::new());
+    if let [only] = &names[..] {
+        return renew(only, "").await;
+    }
+    for name in names {
+        if let Err(cause) = renew(&name, &format!("{name}: ")).await {
+            say(&format!("{name}: {cause:#}"));
+            failed.push(name.to_string());
+        }
+    }
+    ensure!(failed.is_empty(), "not renewed: {}", failed.join(", "));
+    Ok(())
 }
 
 async fn deposit_code(wallet: &Wallet) -> anyhow::Result<()> {
