@@ -68,6 +68,15 @@ impl Kubernetes<'_> {
             // Nodes must reach each other in order to become ready.
             let service =
                 json!({"selector": selector, "ports": ports, "publishNotReadyAddresses": true});
+            let mut set = object(
+                "apps/v1",
+                "StatefulSet",
+                &node.name,
+                "spec",
+                self.set(node, selector, pieces),
+            );
+            // So that a patch can choose sets by region or role.
+            set["metadata"]["labels"] = set["spec"]["template"]["metadata"]["labels"].clone();
             items.extend([
                 object(
                     "v1",
@@ -77,13 +86,7 @@ impl Kubernetes<'_> {
                     secret(&cluster.bundle_path(&node.name), &keys)?,
                 ),
                 object("v1", "Service", &node.name, "spec", service),
-                object(
-                    "apps/v1",
-                    "StatefulSet",
-                    &node.name,
-                    "spec",
-                    self.set(node, selector, pieces),
-                ),
+                set,
             ]);
         }
         for role in BTreeSet::from_iter(topology.nodes.iter().map(|node| node.role)) {

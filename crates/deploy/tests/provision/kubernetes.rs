@@ -24,6 +24,7 @@ fn each_pod_gets_its_whole_bundle_from_objects_that_fit() {
     for node in &cluster.topology.nodes {
         let (set, volume) =
             (find("StatefulSet", &(*node.name).into()).unwrap(), tempfile::tempdir().unwrap());
+        assert_eq!(set["metadata"]["labels"]["quietmeter/region"], *node.region);
         for source in set["spec"]["template"]["spec"]["volumes"][0]["projected"]["sources"]
             .as_array()
             .unwrap()
