@@ -249,7 +249,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Deposits and payouts wait for the store nodes of shard 0"
+          summary: "Deposits and payouts wait for the ledger's keepers"
           runbook: docs/recover.md#ledgerawaitskeepers
       - alert: PayoutsPaused
         expr: >-
@@ -259,6 +259,13 @@ groups:
         annotations:
           summary: "Payouts are paused since a restore or a reopening"
           runbook: docs/recover.md#payoutspaused
+      - alert: PaymentsOwed
+        expr: >-
+          quietmeter_billing_owed > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A customer has paid in stablecoin and got no credit"
+          runbook: docs/recover.md#paymentsowed
       - alert: AuditOverdue
         expr: >-
           max(quietmeter_ledger_audit_age_seconds * quietmeter_ledger_leader) > 2 * 86400

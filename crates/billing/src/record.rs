@@ -139,10 +139,13 @@ impl fmt::Display for Id {
 }
 
 impl FromStr for Id {
-    type Err = hex::FromHexError;
+    type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        hex::FromHex::from_hex(text).map(Self)
+        let bytes = hex::FromHex::from_hex(text.trim());
+        bytes
+            .map(Self)
+            .map_err(|_| "an id is the 64 letters and digits that begin a line of `owed`")
     }
 }
 

@@ -92,3 +92,17 @@ tests:
       - {expr: *firing, eval_time: 5m, exp_samples: []}
       - {expr: *firing, eval_time: 9m, exp_samples: [{labels: '{alertname="GatewayLacksGeneration"}', value: 2}]}
       - {expr: *firing, eval_time: 15m, exp_samples: []}
+
+  - name: a payment that bought nothing is raised at once, and until it has been returned
+    interval: 1m
+    input_series:
+      - {series: 'quietmeter_ledger_leader{instance="l"}', values: 1x200}
+      - {series: 'quietmeter_ready{instance="g"}', values: 1x200}
+      - {series: 'quietmeter_info{instance="g",role="gateway"}', values: 1x200}
+      - {series: 'quietmeter_billing_under_way{instance="b"}', values: 1x200}
+      - {series: 'quietmeter_billing_owed{instance="b"}', values: 0x9 1x170 0x19}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - {expr: *firing, eval_time: 10m, exp_samples: &owed [{labels: '{alertname="PaymentsOwed"}', value: 1}]}
+      - {expr: *firing, eval_time: 180m, exp_samples: *owed}
+      - {expr: *firing, eval_time: 181m, exp_samples: []}

@@ -140,7 +140,7 @@ pub enum Command {
     /// List, found and close homes, which let a call start after a near round trip
     #[command(subcommand)]
     Home(HomeCommand),
-    /// End the ledger's wait for shard 0's store nodes, which keep its record
+    /// End the ledger's wait for its keepers, the store nodes that hold a copy of its record
     #[command(subcommand)]
     Keepers(KeepersCommand),
 }

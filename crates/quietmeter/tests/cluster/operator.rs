@@ -9,7 +9,7 @@ use anyhow::Result;
 use quietmeter::fetch;
 use quietmeter::local::Shape;
 use quietmeter::operator::NodeState;
-use quietmeter_deploy::{Cluster, Tls, files};
+use quietmeter_deploy::{Cluster, NodeRole, Tls, files};
 use quietmeter_lab::{Billing, chat, eventually};
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::api::PRICES_PATH;
@@ -67,7 +67,8 @@ async fn nodes_export_every_metric_that_the_alerts_and_the_dashboard_read() -> R
     let tls = Tls { chain: scratch.path().join("chain"), key: scratch.path().join("key") };
     files::write(&tls.chain, public.cert.pem())?;
     files::write(&tls.key, public.signing_key.serialize_pem())?;
-    let testbed = common::start(Shape { tls: Some(tls), ..Shape::default() }).await;
+    let mut testbed = common::start(Shape { tls: Some(tls), ..Shape::default() }).await;
+    testbed.grow(NodeRole::Billing)?;
     Billing::at(&testbed.operator.cluster, "ledger-0")?
         .post("/v1/deposits", Billing::body(&[]))
         .await?;
