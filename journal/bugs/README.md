@@ -505,3 +505,4 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Each long message on a socket waited 50 ms](long-messages-pause-on-sockets.md)
 - [A relay took a line that had been cut for a full one](cut-line-looks-full.md)
 - [A purse full of open calls held up a rotation, and could fail to close for good](full-purse-never-closes.md)
+- [`renew` passed over every provider but one](renew-passes-over-other-providers.md)
