@@ -120,7 +120,7 @@ impl Call<'_> {
                     self.fail("lane too low");
                     return Ok(());
                 }
-                return Box::pin(self.run()).await;
+                return self.pay_again().await;
             }
             Outcome::Spent(ticket) if twin.is_some() => {
                 self.fail("race ended in a full refund");
@@ -135,8 +135,7 @@ impl Call<'_> {
                     && self.lane.balance() >= reserve
                 {
                     worker.note("paid again after a try that was not billed");
-                    self.token = Token(rand::random());
-                    return Box::pin(self.run()).await;
+                    return self.pay_again().await;
                 }
                 self.fail("a retry found its first try accepted");
                 return Ok(());
@@ -146,8 +145,7 @@ impl Call<'_> {
                 ensure!(!self.has_open_home(), "a ticket of an open home was barred");
                 worker.note("paid again after its home closed");
                 self.lane.leave_home();
-                self.token = Token(rand::random());
-                return Box::pin(self.run()).await;
+                return self.pay_again().await;
             }
             Outcome::Refused(code, told, message)
                 if code.retryable() || matches!(code, Code::StaleRoot | Code::GenerationEnded) =>
@@ -197,6 +195,11 @@ impl Call<'_> {
             None => {}
         }
         Ok(())
+    }
+
+    /// With the same token, a gateway that ran the last spend would send that one's answer and ticket again.
+    async fn pay_again(self) -> Result<()> {
+        Box::pin(Self { token: Token(rand::random()), ..self }.run()).await
     }
 
     /// Sends the spend again for as long as the workload's callers would. Returns the last outcome,
