@@ -204,6 +204,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [0.4.0 at full size](full-size-of-0.4.0.md). Sealed calls and chat on many machines, and what gave way.
 - [Where the time goes](where-the-time-goes.md). Each stage, machine and limit at full size, before the work on speed.
 - [Rehearsing the full size](rehearsing-the-full-size.md). What a machine of each role carries, and a region cut off at peak.
+- [0.5.0 at full size](full-size-of-0.5.0.md). 250,000 short calls a second with a region cut off, and one region's share of chat.
 - [0.3.0 on many machines](full-size-of-0.3.0.md). Sealed calls at an eighth of the target.
 - [0.2.0 at full size](full-size-of-0.2.0.md). Its figures on 255 machines, with direct calls.
 - [Going to full size](full-size.md). 250,000 calls a second, and what broke on the way.

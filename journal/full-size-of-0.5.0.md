@@ -9,3 +9,5 @@ One machine of 32 cores carries about one gateway's share, and its loopback has 
 2. **Does a region's share of chat, 41,700 a second, hold on a network,** at what p99, and while a gateway and a relay are lost?
 
 Chat at the whole target would take about 6,000 cores with its load, and 2,048 is the most to be had. Twelve small machines prove the commands first.
+
+The cut made every relay collapse, by a rule that looks at lost packets. So a third question came up, for a cluster of two relays: does the mended rule let a relay recover on that network?

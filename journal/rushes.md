@@ -70,7 +70,7 @@ On six regions of real machines, [nothing collapsed](rehearsing-the-full-size.md
 
 **A relay that is full of short calls still swings.** One of one thread was offered 1,200 calls a second, three in four of them short, then 7,200 for 30 s. All six runs on those idle cores were void. None cut an answer, but sampled seconds of the rush served from 64 to 7,269 calls.
 Some calls of the rush waited 30 s, so their offers must have gone unanswered, and were then repeated as before. Why the relay fell silent is not traced.
-New calls were prompt again after 6 s, 6 s, and over 8 s. In the other three runs the relay went on refusing while a crowd waited at its gate, where it now takes the newest. They took 1 s, 1 s and over 8 s. That change is the removal of `is_drowned` from `Strain::is_swamped`, and is the next thing to try.
+New calls were prompt again after 6 s, 6 s, and over 8 s. In the other three runs the relay went on refusing while a crowd waited at its gate, where it now takes the newest. They took 1 s, 1 s and over 8 s. That change is the removal of `is_drowned` from `Strain::is_swamped`, and it [turned out worse](bugs/refusals-fill-the-line.md#what-was-tried) on real machines.
 
 **A relay with 3 to 7% of a core collapses.** In three runs it served 30 to 100 calls a second promptly. Offered four to six times as many, it served 14 to 42, late. After a further step it had cut 340 to 550 answers, and it had not recovered 6 s later. It refused almost nothing: it judges by 250 ms of CPU time without a pause, which took 4 to 8 s, and by a line of 512 connections.
 Callers heard nothing for 3 s and came back with handshakes, up to 19,000 connections.

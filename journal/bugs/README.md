@@ -504,5 +504,6 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A gateway took calls before it had its links back](healed-gateway-lacks-links.md)
 - [Each long message on a socket waited 50 ms](long-messages-pause-on-sockets.md)
 - [A relay took a line that had been cut for a full one](cut-line-looks-full.md)
+- [Relays refused short calls until only refusals filled their lines](refusals-fill-the-line.md)
 - [A purse full of open calls held up a rotation, and could fail to close for good](full-purse-never-closes.md)
 - [`renew` passed over every provider but one](renew-passes-over-other-providers.md)

@@ -30,6 +30,13 @@ pub struct Splice {
     stream: Span,
     /// So many more pieces pass the sweep by. The first token is not always in the first piece.
     prompt_pieces: u8,
+    /// What the pieces so far take on an ordinary network.
+    pub packets: u32,
+}
+
+/// How many packets a piece of so many bytes takes on an ordinary network.
+pub fn packets(bytes: usize) -> u32 {
+    bytes.div_ceil(1400) as u32
 }
 
 /// The connections that one read has queued pieces at.
@@ -44,7 +51,7 @@ pub struct Spliced {
 impl Splice {
     pub fn new(connection: Arc<Mutex<Connection>>, id: u32) -> Self {
         let stream = Span::of(connection.lock().stream(id));
-        Self { connection, id, stream, prompt_pieces: PROMPT_PIECES }
+        Self { connection, id, stream, prompt_pieces: PROMPT_PIECES, packets: 0 }
     }
 
     pub fn prefetch(&self) {
@@ -65,6 +72,7 @@ impl Splice {
         (stream.window, *window) = (stream.window - bytes, *window - bytes);
         Frame { kind: frame::DATA, flags: 0, stream: self.id, payload }.put(out);
         spliced.has_any = true;
+        self.packets = self.packets.saturating_add(packets(payload.len()));
         if self.prompt_pieces > 0 || out.len() > SWEPT_BYTES {
             self.prompt_pieces = self.prompt_pieces.saturating_sub(1);
             spliced.prompt.push(self.connection.clone());

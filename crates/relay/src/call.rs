@@ -63,6 +63,7 @@ pub async fn carry(
     let is_sealed =
         head.status() == Some(200) && head.text("content-type") == Some(SEALED_REPLY_TYPE);
     let passed = pass_back(head, first, stream, holder, exchange).await;
+    let passed = passed.map(|packets| caller.replies().note(packets));
     let ends_early = is_sealed && matches!(passed, Err(Gone::Gateway));
     match (passed, consignment) {
         (Ok(()), Some(consignment)) => exchange.confirm(consignment),
@@ -281,14 +282,14 @@ fn window_for(taken: usize, time: Duration) -> u32 {
     (taken as f64 * growth).min(limits::UPLOAD_WINDOW_BYTES as f64) as u32
 }
 
-/// The gateway may send more only as the caller takes what has come (R7).
+/// The gateway may send more only as the caller takes what has come (R7). Returns the reply's packets.
 async fn pass_back(
     head: Fields,
     mut first: Option<(Vec<u8>, bool)>,
     mut stream: Stream,
     holder: &Holder,
     exchange: &mut impl Exchange,
-) -> Result<(), Gone> {
+) -> Result<u32, Gone> {
     // Only what a wallet needs is passed back, so a gateway cannot give a client a cookie to return.
     let kept = head.iter().filter(|(name, _)| matches!(*name, "content-type" | "retry-after"));
     let headers: Vec<_> =
@@ -297,7 +298,7 @@ async fn pass_back(
     drop(headers);
     drop(head);
     exchange.splice(&mut stream);
-    let mut paying = getting_on(holder);
+    let (mut paying, mut packets) = (getting_on(holder), 0u32);
     loop {
         let (piece, is_last) = match first.take() {
             Some(first) => first,
@@ -309,6 +310,7 @@ async fn pass_back(
             }
         };
         strain::count_work();
+        packets = packets.saturating_add(quietmeter_mux::packets(piece.len()));
         let bytes = piece.capacity();
         let mut sending = pin!(exchange.send(piece, is_last));
         if let Poll::Ready(sent) = poll!(&mut sending) {
@@ -325,7 +327,7 @@ async fn pass_back(
             paying = getting_on(holder);
         }
         if is_last {
-            return Ok(());
+            return Ok(packets.saturating_add(stream.spliced_packets()));
         }
     }
 }

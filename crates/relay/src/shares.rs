@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::limits;
-use crate::line::{LAGGING_ADDRESSES, Line, Look};
+use crate::line::{LAGGING_ADDRESSES, Line, Look, Replies};
 use crate::refusal::Refusal;
 use crate::strain::{self, Spell, Strain};
 
@@ -35,6 +35,7 @@ pub struct Shares {
     hoarded: AtomicUsize,
     addresses: Mutex<HashMap<IpAddr, Weak<Address>>>,
     line: Mutex<Line>,
+    replies: Replies,
 }
 
 /// It has no `Debug`, so it cannot reach a log.
@@ -94,9 +95,9 @@ impl Shares {
 
     fn with(capacity: [usize; 3], new_calls: usize) -> Arc<Self> {
         let new_calls = new_calls.min(limits::REQUESTS);
-        let (used, hoarded, addresses) = Default::default();
+        let (used, hoarded, addresses, replies) = Default::default();
         let line = Line::new(LAGGING_ADDRESSES, std::time::Instant::now()).into();
-        Arc::new(Self { capacity, used, new_calls, hoarded, addresses, line })
+        Arc::new(Self { capacity, used, new_calls, hoarded, addresses, line, replies })
     }
 
     pub fn used(&self, resource: Resource) -> usize {
@@ -210,8 +211,13 @@ impl Caller {
         let admits = |line: &Mutex<Line>, open: usize| {
             line.lock().admits(open - usize::from(is_urgent) * open / 5, std::time::Instant::now())
         };
-        !admits(line, held[Resource::Requests as usize].load(Relaxed))
-            || !admits(&shares.line, shares.used(Resource::Requests))
+        shares.replies.outweigh_refusals()
+            && (!admits(line, held[Resource::Requests as usize].load(Relaxed))
+                || !admits(&shares.line, shares.used(Resource::Requests)))
+    }
+
+    pub fn replies(&self) -> &Replies {
+        &self.connection.address.shares.replies
     }
 
     pub fn take(&self, resource: Resource, amount: usize) -> Result<Held, Refusal> {
@@ -307,6 +313,22 @@ mod tests {
             Vec::from_iter(std::iter::from_fn(|| shares.admit([192, 0, 2, 1].into()).ok()));
         let open = std::iter::from_fn(|| callers[0].take(Resource::Requests, 1).ok());
         assert_eq!((callers.len(), open.collect::<Vec<_>>().len()), (128, 128));
+    }
+
+    #[test]
+    fn a_full_line_refuses_chats_and_serves_short_calls() {
+        let caller = Shares::with([9000; 3], 100).admit([192, 0, 2, 1].into()).unwrap();
+        let _open = caller.take(Resource::Requests, 200).unwrap();
+        let seconds =
+            (1..4).map(|it| std::time::Instant::now() + std::time::Duration::from_secs(it));
+        seconds.for_each(|now| caller.address().note(Look { lags: true, carried: 9999 }, now));
+        let refuses_after = |packets: &[u32]| {
+            packets.iter().cycle().take(3000).for_each(|it| caller.replies().note(*it));
+            caller.is_line_full(false)
+        };
+        let with_a_download = [[4; 99].as_slice(), &[70_000]].concat();
+        let replies: [&[u32]; 5] = [&[], &[4], &[85], &with_a_download, &[4, 4, 4, 85]];
+        assert_eq!(replies.map(refuses_after), [true, false, true, false, true]);
     }
 
     #[test]

@@ -4,11 +4,13 @@
 //! what they share is full. Each address is judged by its connections, and the relay by its addresses.
 
 mod limit;
+mod replies;
 mod socket;
 
 use std::time::{Duration, Instant};
 
 use self::limit::Limit;
+pub use self::replies::Replies;
 pub use self::socket::Watched;
 
 /// How often a connection that is written to is looked at, and a line judged.
