@@ -306,6 +306,29 @@ async fn beside_the_keepers_records_of_1e89b94a_only_a_backup_with_every_deposit
 }
 
 #[tokio::test]
+async fn all_that_0_5_0_stored_opens_whole() {
+    let (mut cluster, _) = resumed("0.5.0").await;
+    check_with_its_backup(&mut cluster, "0.5.0").await;
+}
+
+/// No ledger runs before the restore, so the second deposit and the vouchers' fates can come only from their files.
+#[tokio::test]
+async fn the_keepers_files_of_0_5_0_make_up_all_that_its_oldest_backup_lacks() {
+    let (mut cluster, fixture) = (of_a_cluster("0.5.0"), Path::new(FIXTURES).join("0.5.0"));
+    lose_and_restore(&mut cluster, &fixture.join("early.backup")).await;
+    cluster.start_all();
+    start_keepers(&mut cluster, "0.5.0", 3).await;
+    cluster.muster().await;
+    let operator = cluster.operator();
+    assert_eq!(operator.totals().await.unwrap().deposited, 25_000_000_000);
+    let vouchers = fs::read_to_string(fixture.join("vouchers")).unwrap();
+    let verdicts = [Ok(Redemption::AlreadyRedeemed), Err(VoucherRefusal::Lapsed)];
+    for (voucher, verdict) in vouchers.lines().zip(verdicts) {
+        assert_eq!(operator.check_voucher(voucher.parse().unwrap()).await.unwrap(), verdict);
+    }
+}
+
+#[tokio::test]
 async fn the_format_rises_only_once_no_store_node_is_older_and_the_keepers_have_the_deposits() {
     let mut cluster = of_a_cluster("1e89b94a");
     cluster.start_all();
