@@ -195,8 +195,7 @@ async fn processes_import_once_between_them_and_none_waits_for_one_that_is_suspe
     });
     let suspended = cli.command(&["renew"]).spawn()?;
     is_sent.wait_for(|it| *it).await?;
-    let process = suspended.id().context("it has ended")?;
-    quietmeter::local::signal(process, quietmeter::local::Signal::STOP)?;
+    cli.suspend(&suspended)?;
 
     tokio::try_join!(cli.call("one"), cli.call("two"), cli.call("three"))?;
     // Four merge, and three send to gates. A merge that was undone would add two.

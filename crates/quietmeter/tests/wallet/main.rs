@@ -114,6 +114,15 @@ impl Cli {
         let line = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await?;
         Ok((child, line.context("serve ended")?.strip_prefix("ready ").context("no URL")?.into()))
     }
+
+    /// Stops one of its commands between two saves. One that is stopped within a save holds up all others.
+    fn suspend(&self, command: &Child) -> Result<()> {
+        let state = std::fs::File::open(self.0.join("locks/state"))?;
+        state.lock()?;
+        let process = command.id().context("it has ended")?;
+        quietmeter::local::signal(process, quietmeter::local::Signal::STOP)?;
+        Ok(state.unlock()?)
+    }
 }
 
 async fn post(url: &str, body: &str, headers: &[(&str, &str)]) -> Result<Response<Bytes>> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use quietmeter::local::Shape;
-use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::oneshot;
 
 use super::stand_in::{Act, StandIn};
@@ -36,12 +36,7 @@ async fn resumed_after_another_call(fate: Fate) -> Result<std::process::Output> 
     let first = first.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     let process = Pid::from_raw(first.id().unwrap().try_into()?).unwrap();
     has_arrived.await?;
-    // It must not be stopped in the middle of a save.
-    let state = std::fs::File::open(cli.0.join("locks/state"))?;
-    state.lock()?;
-    kill_process(process, Signal::STOP)?;
-    waitpid(Some(process), WaitOptions::UNTRACED)?;
-    state.unlock()?;
+    cli.suspend(&first)?;
     let holding_up = (fate == Fate::HeldUp).then_some(go_on);
     let second = tokio::time::timeout(Duration::from_secs(120), cli.call("second")).await;
     drop(holding_up);
