@@ -188,12 +188,12 @@ pub async fn run(
         ledger.clone().with_patience(limits::PAYOUT_PATIENCE).allowing_for_distance();
     let gateway = Arc::new(Gateway {
         verifiers: call::Verifiers::start(threads, &loader.eras, &stats)?,
-        refunds: call::Refunds::new(
+        refunds: call::Refunds::start(
             loader.eras.clone(),
             &deployment,
             window.clone(),
             payouts.clone(),
-        ),
+        )?,
         pages: call::Pages::new(store.pages(&page_key)),
         payouts: call::Payouts::new(payouts),
         deployment,

@@ -266,6 +266,8 @@ pub const READS_IN_A_ROW: u32 = 256;
 pub const CATCHING_UP_TIME: Duration = Duration::from_millis(250);
 /// Refund tickets in one batch of signatures.
 pub const SIGNED_TOGETHER: usize = 32;
+/// So many that one source's look-ups have found may wait for that at once.
+pub const FOUND_TICKETS: usize = 2 * SIGNED_TOGETHER;
 /// Signing is at most a fifth of the work, so one thread does it for so many that verify.
 pub const THREADS_PER_SIGNER: usize = 2;
 /// How long a ticket that follows its reply may wait for others to share a batch, from so many a second on.

@@ -1,10 +1,12 @@
 //! Settles calls, finds earlier settlements, and signs the refund tickets of both (C9).
 
+mod desk;
 mod fates;
 mod homes;
 mod lapses;
 mod payouts;
 
+use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -21,6 +23,7 @@ use quietmeter_protocol::{
 use quietmeter_store_client::{LookUp, wide};
 use tokio::sync::watch;
 
+use self::desk::Desk;
 use self::fates::Fates;
 use super::Unfit;
 use super::settle::Payment;
@@ -36,6 +39,8 @@ pub struct Refunds {
     void_ages: Range<Epoch>,
     window: watch::Receiver<Arc<Window>>,
     pub fates: Fates,
+    /// For the tickets that look-ups find.
+    desk: Desk<(Generation, Record), Option<RefundTicket>>,
     look_ups: Quota,
     wide_look_ups: Quota,
     wide_epochs: Mutex<wide::LookUps>,
@@ -44,18 +49,20 @@ pub struct Refunds {
 }
 
 impl Refunds {
-    pub fn new(
+    pub fn start(
         eras: Arc<Eras>,
         deployment: &Deployment,
         window: watch::Receiver<Arc<Window>>,
         ledger: LedgerClient,
-    ) -> Self {
+    ) -> io::Result<Self> {
         let look_ups = Quota::new(limits::UNPAID_IN_FLIGHT);
         let wide_look_ups = Quota::new(limits::WIDE_IN_FLIGHT);
         let wide_epochs = Mutex::default();
         let started = Instant::now();
         let void_ages = void_ages(deployment.lifetime());
-        Self {
+        let keys = eras.clone();
+        Ok(Self {
+            desk: Desk::start(move |records| issue_all(&keys, records))?,
             eras,
             lifetime: deployment.lifetime(),
             void_ages,
@@ -66,7 +73,7 @@ impl Refunds {
             wide_epochs,
             repeated_lanes: Rate::per_second(2 * limits::REPEATED_LANES),
             started,
-        }
+        })
     }
 
     /// The generation that is current in `epoch`, which the gateway must have seen.
@@ -91,26 +98,47 @@ impl Refunds {
     /// Each comes with the floor of its spend.
     pub fn sign_all(&self, decided: &[(Epoch, Record)]) -> Vec<Option<RefundTicket>> {
         let window = self.window.borrow().clone();
-        let generation = |(floor, _): &(Epoch, Record)| window.notices().schedule().of(*floor);
-        let mut tickets = Vec::with_capacity(decided.len());
-        for run in decided.chunk_by(|one, other| generation(one) == generation(other)) {
-            let generation = generation(&run[0]);
-            let named = |(_, record): &(Epoch, Record)| as_signed(&window, generation, record);
-            let era = self.eras.get(generation).expect("the spend was claimed under it");
-            let signable: Vec<_> = run.iter().filter_map(named).collect();
-            let mut signed = era.issuer.issue_batch(&signable).into_iter();
-            tickets.extend(run.iter().map(|decided| named(decided).and_then(|_| signed.next()?)));
-        }
-        tickets
+        let named = |(floor, record): &(Epoch, Record)| {
+            let generation = window.notices().schedule().of(*floor);
+            Some((generation, as_signed(&window, generation, record)?))
+        };
+        let signable = Vec::from_iter(decided.iter().filter_map(named));
+        let mut signed = issue_all(&self.eras, &signable).into_iter();
+        decided.iter().map(|decided| named(decided).and_then(|_| signed.next()?)).collect()
     }
 
-    /// The ticket of a record that was found under `generation`'s store key. Nobody pays for this.
+    /// The ticket of a record that was found under `generation`'s store key, for a caller whose proof has held.
     fn sign(
         &self,
         generation: Generation,
         decided: &Record,
         holder: &Holder,
     ) -> Result<RefundTicket, Refusal> {
+        let record = self.signable(generation, decided, holder)?;
+        issue_all(&self.eras, &[(generation, record)]).remove(0).ok_or_else(no_spend)
+    }
+
+    /// The same for a look-up. One source has only a few places at the desk, so its flood waits behind itself.
+    async fn sign_found(
+        &self,
+        generation: Generation,
+        decided: &Record,
+        holder: &Holder,
+    ) -> Result<RefundReply, Refusal> {
+        let record = self.signable(generation, decided, holder)?;
+        let _place = holder.source().found_tickets.acquire().await;
+        let ticket = self.desk.order((generation, record));
+        let ticket = ticket.await.map_err(|_| Refusal::overloaded("time for tickets"))?;
+        Ok(ticket.ok_or_else(no_spend)?.into())
+    }
+
+    /// What such a ticket is to say. Nobody pays for it, so those of splits are rationed.
+    fn signable(
+        &self,
+        generation: Generation,
+        decided: &Record,
+        holder: &Holder,
+    ) -> Result<Record, Refusal> {
         let record = as_signed(&self.window.borrow(), generation, decided);
         let record = record.ok_or(Unfit::Unseen("epoch of that spend"))?;
         if let Some(lanes) = record.annex.sending().map(Sending::notes) {
@@ -121,8 +149,8 @@ impl Refunds {
             }
             rates.iter().for_each(|rate| rate.count_many(now, lanes));
         }
-        let ticket = self.era(generation)?.issuer.issue_batch(&[record]).remove(0);
-        ticket.ok_or_else(|| Refusal::new(Code::InvalidRequest, "that is no spend's nullifier"))
+        self.era(generation)?;
+        Ok(record)
     }
 
     pub fn already_spent(
@@ -150,10 +178,10 @@ impl Refunds {
             // A switch may lie ahead, and this would then be said of the wrong generation (K4).
             LookUp::NotFound => Err(Unfit::Unseen("epoch").into()),
             LookUp::InProgress => Err(Refusal::in_progress()),
-            LookUp::Settled(refund) => Ok(Some(self.sign(generation, &refund, holder)?.into())),
+            LookUp::Settled(refund) => self.sign_found(generation, &refund, holder).await.map(Some),
             // It is a gateway's note, which has no voucher and is no wallet's ticket.
             LookUp::PaidOut(note) if note.amount() == Money::ZERO => {
-                Ok(Some(self.sign(generation, &note.lapsed().into(), holder)?.into()))
+                self.sign_found(generation, &note.lapsed().into(), holder).await.map(Some)
             }
             LookUp::PaidOut(payout) => {
                 Box::pin(self.close(generation, payout, holder)).await.map(Some)
@@ -176,7 +204,7 @@ impl Refunds {
         let room = self.room(holder)?;
         let found = store.look_up(nullifier, epochs).await;
         drop((wide_room, room));
-        // The store answers in bursts, and a signature is dear.
+        // The store answers in bursts.
         holder.turn().await;
         Ok(found?)
     }
@@ -227,6 +255,19 @@ impl Refunds {
             Err(unknown) => unknown,
         }
     }
+}
+
+/// One for each record, under the keys of its generation, which the gateway must hold.
+fn issue_all(eras: &Eras, records: &[(Generation, Record)]) -> Vec<Option<RefundTicket>> {
+    let issue = |run: &[(Generation, Record)]| {
+        let era = eras.get(run[0].0).expect("the spend was claimed or found under it");
+        era.issuer.issue_batch(&Vec::from_iter(run.iter().map(|(_, record)| record.clone())))
+    };
+    records.chunk_by(|one, other| one.0 == other.0).flat_map(issue).collect()
+}
+
+fn no_spend() -> Refusal {
+    Refusal::new(Code::InvalidRequest, "that is no spend's nullifier")
 }
 
 /// What the ticket of a decided refund says: no epoch after its generation's last (K3). `None` for an

@@ -34,6 +34,8 @@ pub struct Source {
     pub unjudged: Unjudged,
     /// Its look-ups that wait for the store or the ledger.
     pub look_ups: AtomicUsize,
+    /// Its places among the tickets that those have found, and that wait to be signed.
+    pub found_tickets: Semaphore,
     pub free_calls: Rate,
     /// Its requests for which all other gateways are asked.
     pub searches: Rate,
@@ -165,6 +167,7 @@ impl Sources {
             proofs: 0.into(),
             unjudged: Unjudged::default(),
             look_ups: 0.into(),
+            found_tickets: Semaphore::new(limits::FOUND_TICKETS),
             free_calls: Rate::per_second(limits::FREE_CALLS),
             searches: Rate::per_second(limits::SEARCHES),
             ended_spends: Rate::per_second(limits::ENDED_SPENDS),
