@@ -44,7 +44,7 @@ Chat ran at 3,370 a second, so that two regions' relays would be just under thei
 | Fault | New calls | Calls under way |
 |---|---|---|
 | None | p99 of each second 57 to 270 ms | |
-| A gateway loses power for 10 s | p99 was 9 s in that second, and 1 to 1.8 s from the sixth to the eighth, when its leases ended. That second rise is not traced | Its 5,900 streams were cut |
+| A gateway loses power for 10 s | p99 was 9 s in that second, and 1 to 1.8 s from the sixth to the eighth, when its leases ended. That second rise [was most likely the lab's](a-dead-gateways-callers.md) | Its 5,900 streams were cut |
 | A relay loses power for 10 s | p99 0.8 s in that second | Resumed by other relays, with events up to 1.3 s late |
 | A region's servers are cut off for 30 s | Hardly any failed. p99 was 0.4 to 0.9 s, but 17 to 19 s for calls of the first three seconds, which waited for the home to close | Its 11,700 streams were cut |
 | It comes back | **Relays refused 4,571 calls,** as in a rush, nearly all within 10 s | |
