@@ -1,7 +1,7 @@
 //! Cluster directories that releases wrote must open whole. Those of 0.3.0 are in the formats of 0.3.1.
 //!
-//! Each is from a throwaway `dev` cluster, after one rotation and the revocation of billing. The proving keys are
-//! left out for their size, and the holders' certificates because they expire. Never write them again.
+//! Each is from a throwaway `dev` cluster, and those from 0.3.1 on had one rotation and the revocation of billing. The
+//! proving keys are left out for their size, and the holders' certificates because they expire. Never write them again.
 
 use std::fs;
 use std::path::Path;
@@ -12,9 +12,28 @@ use quietmeter_transport::{Authority, Role};
 
 use crate::cause;
 
-fn released() -> [Cluster; 2] {
+fn of_release(release: &str) -> Cluster {
     let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
-    ["0.3.1", "0.4.0"].map(|release| Cluster::open(&fixtures.join(release)).unwrap())
+    Cluster::open(&fixtures.join(release)).unwrap()
+}
+
+fn released() -> [Cluster; 2] {
+    ["0.3.1", "0.4.0"].map(of_release)
+}
+
+/// It has no owner's record, no list of certificates and no signed documents.
+#[test]
+fn the_first_releases_bundles_keep_their_settings_keys_and_prices() {
+    let cluster = of_release("0.1.0");
+    let [gateway, ledger, _] = ["gateway-0", "ledger-0", "store-0"].map(|name| {
+        let bundle = Bundle::open(&cluster.bundle_path(name)).unwrap();
+        assert_eq!(bundle.deployment().unwrap(), cluster.deployment);
+        assert_eq!(bundle.settings.node.address, cluster.topology.node(name).unwrap().address);
+        bundle
+    });
+    assert_eq!(ledger.head_key().unwrap().public(), cluster.deployment.head_key);
+    assert_eq!(gateway.prices().unwrap().base_fee().nanos(), 1000);
+    assert!(gateway.store_key().is_ok() && gateway.relays().unwrap().is_none());
 }
 
 #[test]
