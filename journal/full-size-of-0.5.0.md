@@ -11,3 +11,71 @@ One machine of 32 cores carries about one gateway's share, and its loopback has 
 Chat at the whole target would take about 6,000 cores with its load, and 2,048 is the most to be had. Twelve small machines prove the commands first.
 
 The cut made every relay collapse, by a rule that looks at lost packets. So a third question came up, for a cluster of two relays: does the mended rule let a relay recover on that network?
+
+## Short calls
+
+Every machine was a shared virtual one with AVX-512 IFMA, whose network is a tunnel on its own cores. The six regions were 25 to 225 ms apart, and had homes. Proofs were forged, but for a few real wallets', and callers retried as wallets do. Each figure is one run.
+
+| In each region | First cluster, 1,392 cores | Second, 1,332 |
+|---|--:|--:|
+| A gateway and its backend | 8 machines of 8 cores | The same |
+| 34 store nodes | 5 of 8 | 5 of 6 |
+| A relay of two threads | 10 of 4 | 12 of 4 |
+| The load | 11 of 8 | 10 of 8 |
+| Calls on a connection | 1 | 16 |
+| Deposits in all | 2,000,064 | 1,000,000 |
+| Build | 4ab49210 | 5f663da6, without link-time optimisation |
+
+### With no fault
+
+**The first cluster served 249,300 calls a second for 40 s, and that run is valid,** the first at this size to be so. The median wait was 55 ms and p99 750. Of 10 million calls 3,849 failed, all as refusals for overload, and no answer was wrong.
+Six load machines had fallen behind in a ramp before it, so the others took their share. 13 of the 120 processes of load were still void by themselves.
+
+| µs a call | Verifying | I/O | Signing | Store's client | All of the gateway | Store | Ledger | Relay |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| | 266 | 250 | 98 | 59 | 713 | 152 | 13 | 170 |
+
+That is what [1e89b94a cost](where-the-time-goes.md) at this size on other machines: 690, 150 and 170. **So with IFMA, short calls have become no cheaper in a cluster,** though one machine without it shows 0.57.
+
+The tail belongs to a few machines. Four regions had a p99 of 181 to 261 ms and one failure between them, and the other two 627 and 1,425 ms. The hosts withheld 3% of the median gateway's time, and 34% of the worst one's.
+A gateway's share of the calls is fixed by sector, so a starved one refuses what it cannot do, and its callers come back.
+
+### With a region cut off for 30 s
+
+| | First cluster | Second |
+|---|---|---|
+| Verdict | **Void:** the load ran out of lanes | **Void:** it was 131 ms late at p99 |
+| Served in the worst 3 s | **8%** | 79% |
+| Served 20 s after the heal | 9% | 95%, just after a gateway had lost power |
+| In the whole run | 32% of 24 million | 93% of 23 million |
+| p99 during the cut | Over 30 s | 2 to 6 s, and 19 s for the calls that waited for the lost home |
+| What refused | Relays, while gateways were 72% idle | Gateways, which were 12% idle |
+
+**The first collapsed as 0.4.0 had,** though the rehearsal had not. That one's relays had had more room. [The cause](bugs/refusals-fill-the-line.md) was the relays' rule for a full line, and it was mended.
+
+**The second did not collapse.** Its five regions served 213,000 calls a second, which was all that their cores could do: the hosts withheld 39% or more of the time of a tenth of the gateways. It had been refusing 1 to 2% before the cut.
+But three things had changed, and only a small cluster separates the fix from the other two. With a connection for each call, [handshakes would still swamp a relay](bugs/refusals-fill-the-line.md#what-was-tried).
+A gateway and a relay also lost power after the heal, which raised p99 from about 3.5 s to 9 for a few seconds.
+
+Neither run's audit could be held against the tickets, since three machines of load in the first and one in the second had not finished when the cluster was given back. Their calls are missing from the figures.
+
+### What the lab called wrong
+
+The first run had 175 such calls, and the second none.
+
+- **171 refunds were "stranded":** their look-ups got no answer in the 60 s that the lab allows, while relays refused nearly everything. Nobody asked again later, so this run does not show that they could be had.
+- **Four tickets were "for another nullifier".** By reading, the lab caused that. When a call found its ticket spent by an earlier try, it paid with the next one under the same resume token. A gateway that had run the first spend then sent that answer again.
+  That branch ran 23,520 times. Wallets draw a token for each spend, and now the lab does. It ran 10,698 times in the second run.
+
+### The ledger
+
+Two million deposits took 228 s. The first leader was deposed as too slow after 17 s, and then fell behind: three minutes after the last deposit it had 1.56 million, and it caught up two minutes later. The other two served throughout.
+Applying a deposit takes the same CPU time on every node, and nothing slows a majority down for a minority. That is now a known issue.
+
+An audit of 204 store nodes took 16 s from a far region.
+
+### Our mistakes
+
+- The first cluster took 376 core-hours, the second 231, and two small ones 48. A sixth of each large one went on starting it.
+- We gave the load too little time to settle its doubts after a fault, twice, though the last two journals warn of that.
+- The kernel's count of segments includes the tunnel's own. So the "segments a chat" of earlier journals are about twice the product's own, or count both directions.
