@@ -76,6 +76,6 @@ An audit of 204 store nodes took 16 s from a far region.
 
 ### Our mistakes
 
-- The first cluster took 376 core-hours, the second 231, and two small ones 48. A sixth of each large one went on starting it.
+- The first cluster took 376 core-hours, the second 231, and two small ones 48. Starting each large one took 60.
 - We gave the load too little time to settle its doubts after a fault, twice, though the last two journals warn of that.
-- The kernel's count of segments includes the tunnel's own. So the "segments a chat" of earlier journals are about twice the product's own, or count both directions.
+- A relay's machine sent 22 segments for each short call, where loopback shows 10 in both directions together. The kernel's count probably includes the tunnel's own, also in earlier journals.
