@@ -766,7 +766,9 @@ class Check:
         first_seen = {(it["node"], it["generation"]): it["at"] for it in reversed(r["seen"])}
         if "capped" in r["histories"]:
             spent = sum(entry["amount"] for entry in r["histories"]["capped"] if entry["kind"] == "call")
-            self.count["(refusals at the day's cap)"] = sum(it["code"] == "cap_reached" for it in r["calls"])
+            self.count["(refusals at the day's cap)"] = sum(
+                "today's cap" in str(it["note"]) for it in r["calls"]
+            )
             self.require("a day's cap holds", spent <= CAP, spent)
         for it in r["backups"] * (not self.is_aging):
             true = r["balances"][it["wallet"]]

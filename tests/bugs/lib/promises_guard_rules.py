@@ -30,7 +30,7 @@ def caps(check: Check) -> None:
         check.require(CALL_CAP, not check.runs[it["tag"]], f"{it['tag']} at {it['sent']:.1f} s")
     if own := [it for it in calls if it["token"] == CAPPED]:
         spent = sum(amount for it in own for _, amount in check.paid.get(it["tag"], []))
-        check.count["(refusals at a token's cap)"] = sum("token" in (it["note"] or "") for it in own)
+        check.count["(refusals at a token's cap)"] = sum("caller's cap" in str(it["note"]) for it in own)
         check.require(TOKENS_CAP, spent <= TOKEN_CAP, spent)
 
 
