@@ -270,9 +270,8 @@ pub const SIGNED_TOGETHER: usize = 32;
 pub const FOUND_TICKETS: usize = 2 * SIGNED_TOGETHER;
 /// Signing is at most a fifth of the work, so one thread does it for so many that verify.
 pub const THREADS_PER_SIGNER: usize = 2;
-/// How long a ticket that follows its reply may wait for others to share a batch, from so many a second on.
+/// How long a ticket that follows its reply may wait for others to share a batch.
 pub const SIGNED_WITHIN: Duration = Duration::from_millis(8);
-pub const CROWDED_TICKETS: u32 = 500;
 
 /// Proofs in one batch.
 pub const BATCH: usize = 128;

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, iter, thread};
 
 use futures_util::stream::FuturesUnordered;
@@ -14,12 +14,12 @@ use futures_util::{FutureExt, StreamExt};
 use parking_lot::{Condvar, Mutex};
 use quietmeter_protocol::{Epoch, Record, RefundTicket};
 use quietmeter_store_client::{Pending, Urgency};
-use quietmeter_transport::Load;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Gateway;
-use crate::limits::{CROWDED_TICKETS, SIGNED_TOGETHER, SIGNED_WITHIN, THREADS_PER_SIGNER};
+use crate::limits::{SIGNED_TOGETHER, SIGNED_WITHIN, THREADS_PER_SIGNER};
+use crate::load::io_thread;
 use crate::rows::Receipt;
 
 /// Tickets that are signed side by side.
@@ -47,24 +47,16 @@ struct Shared {
 struct Queue<T> {
     /// Each with the time by which it is to be signed, soonest first.
     orders: VecDeque<(Instant, T)>,
-    /// On all I/O threads together, since each alone may look quiet.
-    arrivals: Load,
     is_closed: bool,
 }
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        Self { orders: VecDeque::new(), arrivals: Load::new(CROWDED_TICKETS), is_closed: false }
+        Self { orders: VecDeque::new(), is_closed: false }
     }
 }
 
 impl<T> Queue<T> {
-    /// Counts so many new orders, and says how long those may wait that are in no hurry.
-    fn patience(&mut self, now: Instant, orders: usize) -> Duration {
-        self.arrivals.count(now, orders as u32);
-        self.arrivals.scale(SIGNED_WITHIN)
-    }
-
     /// Whether a thread that sleeps should look again.
     fn push(&mut self, due: Instant, order: T) -> bool {
         let at = self.orders.partition_point(|(other, _)| *other <= due);
@@ -99,11 +91,11 @@ impl Signers {
     }
 
     fn push(&self, orders: Vec<Order<Record>>) {
-        let (mut queue, now, mut is_news) = (self.0.queue.lock(), Instant::now(), false);
-        let patience = queue.patience(now, orders.len());
+        let (now, is_busy, mut is_news) = (Instant::now(), io_thread::is_busy(), false);
+        let mut queue = self.0.queue.lock();
         for order in orders {
-            let may_wait = order.urgency == Urgency::Unhurried;
-            is_news |= queue.push(now + patience * u32::from(may_wait), order);
+            let may_wait = is_busy && order.urgency == Urgency::Unhurried;
+            is_news |= queue.push(now + SIGNED_WITHIN * u32::from(may_wait), order);
         }
         drop(queue);
         is_news.then(|| self.0.changed.notify_one());
@@ -210,18 +202,5 @@ mod tests {
         assert_eq!(queue.take(now), [98, 39, 40, 41, 42]);
         queue.push(later, 43);
         assert_eq!(queue.take(later), [43]);
-    }
-
-    #[test]
-    fn tickets_wait_only_while_enough_come_to_share_a_batch() {
-        let (mut queue, mut now) = (Queue::<()>::default(), Instant::now());
-        let mut wait_at = |rate: u32| {
-            let arrive = |_| (now += Duration::from_secs(1) / rate, queue.patience(now, 1)).1;
-            Vec::from_iter((0..5 * rate).map(arrive)).pop().unwrap().as_millis()
-        };
-        assert_eq!(
-            [50, 2 * CROWDED_TICKETS, 50].map(&mut wait_at),
-            [0, SIGNED_WITHIN.as_millis(), 0]
-        );
     }
 }
