@@ -184,6 +184,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Fuzzing, bad input and installation](fuzzing.md). How the targets get past checksums, and what they found.
 - [Running the tests side by side](overlapping-tests.md). Nextest, with one test for each core.
 - [Tests that fail by chance](tests-that-fail-by-chance.md). How they were found, and the faults behind them.
+- [Adoption, tried from the manual alone](adoption-from-the-manual.md). USDC, gifts, Python, two browsers, several providers, fair turns and Kubernetes, and what stopped each.
 - [A newcomer's trial of the manual](newcomer.md). What a first deployment and the runbook stumbled on, and the words that were changed.
 - [A specification with a reason for each rule](specification.md). What shortened it, and why it is three times its aim.
 - [A specification for someone who has just arrived](rewriting-the-specification.md). Under half the words, with examples, and what went where.

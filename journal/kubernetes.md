@@ -33,3 +33,5 @@ With four shards, one gateway and one thread a node:
 - A changed price file was loaded 73 s after it was applied, with no restart. A ConfigMap that was made later appeared in the running gateway's bundle.
 
 Not tried: a whole rotation, several machines, a load balancer, a billing node, and the Containerfile, since no Docker engine runs here. The image was the binary with BusyBox. CI only lays each bundle out from the manifests.
+
+[A later trial](adoption-from-the-manual.md) ran a billing node and a whole rotation.
