@@ -41,9 +41,9 @@ impl FromStr for Choice {
 }
 
 impl Pinning {
-    /// For paced chat on a machine of so many cores.
+    /// For paced chat on a machine of so many cores. On loopback, relays also run their callers' side of TCP.
     pub fn usual(cores: usize, has_relays: bool) -> Option<Self> {
-        let relays = if has_relays { cores / 4 } else { 0 };
+        let relays = if has_relays { cores * 5 / 16 } else { 0 };
         let is_possible = cfg!(target_os = "linux") && cores >= LEAST_CORES;
         is_possible.then_some(Self { provider: cores * 3 / 8, relays })
     }

@@ -118,7 +118,7 @@ pub struct Args {
     #[arg(long, value_name = "N", conflicts_with_all = ["cluster", "region", "start_at"])]
     loads: Option<NonZeroUsize>,
     /// Cores of their own for the provider and for the relays, as in 12,8, or `off`. The load and the
-    /// backend get the rest [default: 3/8 and 1/4, with several --loads on 24 cores or more]
+    /// backend get the rest [default: 3/8 and 5/16, with several --loads on 24 cores or more]
     #[arg(long, value_name = "N,N", conflicts_with = "cluster")]
     pin: Option<cores::Choice>,
     /// Run the servers and relays of this `quietmeter`, such as another release's. The backend is the lab's
