@@ -40,6 +40,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The relay's sweep, and a relay under a rush](relay-sweep.md). One line for steady pieces, and why retries starved the links.
 - [A server says when repeats are of no use](rushes.md), so that a rush leaves no backlog.
 - [A relay's spare threads stand by](relay-threads.md). Taken out, since noisy runs only suggest a gain.
+- [The floor of a relay, and 5,200 chats a second](floor-of-a-relay.md). Its packets and profile, eight attempts that were not kept, and how the lab shares its cores.
 - [What a sealed call costs a gateway](multiplexing.md). Many calls share one HTTP/2 connection and one write.
 - [An independent check of sealed calls](review-sealed-calls.md). The faults that a second reader found.
 - [An independent check of generations, payouts and units](review-money-and-leaks.md). Four faults, what held, and what remains.
