@@ -61,7 +61,7 @@ A relay with 250 chats a second and about 3,000 addresses then had its line narr
 | It may change four times a second | 356, 129 | 144, 27 |
 | Every 4 s at most | 99, 83, 226, 168 | 73, 132, 73, 145 |
 
-The ranges overlap, but five pairs of six were worse. That is too much doubt for 1%. Either way the limit swung: in half of all runs the line overfilled a second time, and events were up to 8 s late.
+The ranges overlap, but five pairs of six were worse. That is too much doubt for 1%. Either way the limit swung: in half of all runs the line overfilled a second time, and events were up to 9 s late.
 
 **Calls in a row on one link** let a round's replies share a write. With the link changed every 16 or 64 ms, a short call's 4.1 segments there fell to 3.2 and 3.0, in one run each, of 10 in all.
 But a link then says something about the order of calls, and `each_wallet_uses_every_link_evenly_and_in_no_order` rightly failed. The patches are in [experiments](../experiments/relay-cost/README.md).
