@@ -8,6 +8,7 @@ use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 
 use crate::Engine;
 use crate::engine::dispatch;
+use crate::field::Plain;
 use crate::point::{Base, multiples, shifted};
 
 const BITS: usize = 5;
@@ -21,7 +22,7 @@ pub struct Comb<G>(Vec<G>);
 
 impl<G> Comb<G>
 where
-    G: Base + ConditionallySelectable + Neg<Output = G>,
+    G: Base + Neg<Output = G>,
     G::Curve: AddAssign<G>,
 {
     /// One for each of `bases`, which share the engine's slots.
@@ -44,12 +45,20 @@ where
                 u8::conditional_select(&value, &(1u8 << BITS).wrapping_sub(value), is_negative);
             let mut term = row[0];
             for (entry, rank) in row.iter().zip(1u8..).skip(1) {
-                term.conditional_assign(entry, size.ct_eq(&rank));
+                assign(&mut term, entry, size.ct_eq(&rank));
             }
-            term.conditional_assign(&-term, is_negative);
-            term.conditional_assign(&G::default(), size.ct_eq(&0));
+            let opposite = -term;
+            assign(&mut term, &opposite, is_negative);
+            assign(&mut term, &G::default(), size.ct_eq(&0));
             sum += term;
         }
         sum
+    }
+}
+
+#[inline(always)]
+fn assign<G: Base>(point: &mut G, other: &G, choice: Choice) {
+    for (own, other) in point.xy_mut().into_iter().zip(other.xy()) {
+        own.conditional_assign(other, choice);
     }
 }

@@ -5,6 +5,7 @@
 use std::ops::{Add, Mul, Neg, Sub};
 
 use blst::{blst_fp, blst_fp2, blst_fp12};
+use subtle::{Choice, ConditionallySelectable};
 
 /// One bit for each slot.
 pub(crate) type Mask = u8;
@@ -23,6 +24,8 @@ pub(crate) fn has_slot(mask: Mask, slot: usize) -> bool {
 /// A field element as blst stores it.
 pub(crate) trait Plain: Copy + PartialEq + 'static {
     fn is_zero(&self) -> bool;
+    /// In constant time, and in place: the library's own choice copies both values several times.
+    fn conditional_assign(&mut self, other: &Self, choice: Choice);
 }
 
 impl Plain for blst_fp {
@@ -35,12 +38,25 @@ impl Plain for blst_fp {
         }
         any == 0
     }
+
+    #[inline(always)]
+    fn conditional_assign(&mut self, other: &Self, choice: Choice) {
+        for (word, other) in self.l.iter_mut().zip(&other.l) {
+            word.conditional_assign(other, choice);
+        }
+    }
 }
 
 impl Plain for blst_fp2 {
     #[inline(always)]
     fn is_zero(&self) -> bool {
         self.fp[0].is_zero() && self.fp[1].is_zero()
+    }
+
+    #[inline(always)]
+    fn conditional_assign(&mut self, other: &Self, choice: Choice) {
+        self.fp[0].conditional_assign(&other.fp[0], choice);
+        self.fp[1].conditional_assign(&other.fp[1], choice);
     }
 }
 
