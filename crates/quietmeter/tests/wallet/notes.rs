@@ -163,6 +163,26 @@ async fn purses_cross_twice_also_from_backups() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_first_call_has_its_tree_proof_made_while_its_deposit_enters() -> Result<()> {
+    let testbed = start().await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let proof = testbed.scratch("w").join("tree-proof");
+    assert!(!proof.exists());
+    // No spend arrives until then.
+    stand_in.rule(move |request| match (spend_in(request), proof.clone()) {
+        (None, _) => Act::Pass,
+        (Some(_), proof) => Act::After(Box::pin(async move {
+            while !proof.exists() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        })),
+    });
+    tokio::time::timeout(quietmeter_testkit::PATIENCE, pay(&wallet, "first")).await??;
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
 async fn a_spend_is_on_disk_before_a_gateway_sees_it() -> Result<()> {
     let testbed = start().await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;

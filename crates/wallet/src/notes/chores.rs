@@ -92,11 +92,30 @@ pub(crate) async fn built_in(
         }
         None => Request::built_in(draft.funds.crosses()),
     };
-    let prove = async { spends::prove(job, draft, &request).await.map(Some) };
+    let (tell, proved) = oneshot::channel();
+    let prove = async {
+        let signed = spends::prove(job, draft, &request).await?;
+        _ = tell.send(());
+        Ok(Some(signed))
+    };
+    let meanwhile = async {
+        // A wallet that stays running has its heads and proofs ready anyway.
+        if proved.await.is_ok()
+            && !wallet.ledger.is_scheduled()
+            && job.device.peek(|inner| inner.purses.waiting() > 0)
+        {
+            _ = Box::pin(wallet.trees.work_meanwhile(wallet)).await;
+        }
+        std::future::pending::<Infallible>().await
+    };
     report_on_purses(&job.device);
-    deliver::built_in(wallet, fee, prove, if_running)
-        .await
-        .inspect(|_| report_on_purses(&job.device))
+    tokio::select! {
+        biased;
+        done = deliver::built_in(wallet, fee, prove, if_running) => {
+            done.inspect(|_| report_on_purses(&job.device))
+        }
+        never = meanwhile => match never {},
+    }
 }
 
 async fn look(

@@ -80,6 +80,20 @@ impl Trees {
         Ok((height, Some(Arc::new(proved?))))
     }
 
+    /// For a command whose call waits for a spend that is leaving. It fetches the heads and makes the proof that the
+    /// next spend would otherwise wait for.
+    pub async fn work_meanwhile(&self, wallet: &Wallet) -> Result<()> {
+        wallet.ledger.refresh(wallet.ledger.max_age() / 2).await?;
+        let state = wallet.home.state.snapshot().await?;
+        let (generation, named) = (state.generation(), self.named(wallet, &state, true));
+        if wallet.provers.of_notes(generation).await?.needs_tree_proof()
+            && let Some((_, tree)) = named.filter(|it| state.deposits.has_a_leaf_in(&it.1))
+        {
+            self.member(wallet, &state, (generation, tree), false).await?;
+        }
+        Ok(())
+    }
+
     /// Proves the root that calls name now, and then the one that they will name next.
     pub async fn work_ahead(&self, wallet: &Wallet, state: &Arc<State>) -> Result<()> {
         let (generation, provers) = (state.generation(), &wallet.provers);
