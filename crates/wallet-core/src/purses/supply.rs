@@ -386,7 +386,9 @@ impl Purses {
         let ample = (2 * wanted).min(spare - spare / 3).max(wanted + wanted / 7);
         // What one device takes to spare, another may lack. That one would then close its purse.
         let ample = if self.others().next().is_some() { ample.min(bare + bare / 7) } else { ample };
-        let most = self.most_to_draw(need).max(3 * bare);
+        // A burst is served sooner from a purse with plenty. A queue that lasts would have that locked in vain in each.
+        let plenty = if self.lanes.paying() < limits::PURSE_LANES { 3 * bare } else { bare };
+        let most = self.most_to_draw(need).max(plenty);
         let amount = share.max(ample + for_head).min(most);
         let amount = amount.max(self.after_wear(need)).max(2 * each).min(spare);
         let split = match [8, 4, 2].into_iter().find(|count| amount / count >= each) {

@@ -82,6 +82,19 @@ fn ten_thousand_calls_are_open_at_once_and_few_have_waited() {
 }
 
 #[test]
+fn ten_thousand_calls_begin_although_a_queue_waits_all_the_time() {
+    for has_homes in [false, true] {
+        let mut proxy = Proxy::new(3500, has_homes);
+        for _ in 0..200 {
+            let device = &proxy.world.devices[0];
+            let room = crate::limits::QUEUE - device.purses.waiting();
+            proxy.round(room.min(10_000 - device.calls.len()));
+        }
+        assert_eq!(proxy.open.len(), 10_000, "{has_homes}");
+    }
+}
+
+#[test]
 fn a_throng_of_calls_can_reserve_a_third_of_the_balance() {
     for (calls, dollars) in [(1300, 900), (2000, 600)] {
         for (has_homes, pace) in [(false, 1), (false, 8), (false, 200), (true, 8), (true, 200)] {
