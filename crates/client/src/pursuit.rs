@@ -729,9 +729,8 @@ impl Call {
 
     async fn watch_backlog(&self, line: &Line) -> Infallible {
         loop {
-            if line.pulse.moves_within(limits::RESUME_TICK).await {
+            if line.pulse.has_moved_after(limits::RESUME_TICK).await {
                 self.tell(Resumption::crowded);
-                sleep(limits::RESUME_TICK).await;
             }
         }
     }

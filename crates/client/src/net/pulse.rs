@@ -225,6 +225,13 @@ impl Pulse {
         self.0.moved.rises_within(time).await
     }
 
+    /// The same with one sleep, and so only once the `time` is over.
+    pub async fn has_moved_after(&self, time: Duration) -> bool {
+        let before = self.0.moved.get();
+        sleep(time).await;
+        self.0.moved.get() != before
+    }
+
     /// Sends a ping. The result says whether the connection may have been up since, which one that has
     /// no pings cannot show.
     pub fn test(&self) -> impl Fn() -> bool {
@@ -258,7 +265,8 @@ impl Pulse {
             return std::future::pending().await;
         }
         loop {
-            self.0.lived.stands_for(limits::PING_HEDGES * hedge).await;
+            // Every open call waits here, so it takes no steps. After a suspension the ping decides.
+            self.is_silent_for(limits::PING_HEDGES * hedge).await;
             let has_backlog = self.0.has_backlog.load(Relaxed);
             let patience = if has_backlog { limits::SILENCE } else { Duration::ZERO };
             if !self.answers(patience.max(limits::PONG_HEDGES * hedge)).await {
