@@ -49,6 +49,8 @@ pub const HEDGE: Duration = Duration::from_millis(400);
 pub const PONG_MARGIN: Duration = Duration::from_millis(80);
 /// A new spend for that region asks first once a pong has taken this much longer, at the least.
 pub const DOUBT_MARGIN: Duration = Duration::from_millis(25);
+/// A relay that has lost all of its region's gateways names their home within this time.
+pub const NAMING_TIME: Duration = Duration::from_millis(1500);
 /// How long the sealing key before the newest may still be on offer.
 pub const KEY_LAG: Duration = Duration::from_secs(15);
 /// Sealing keys that may come out of turn within one key's period.

@@ -1,7 +1,8 @@
 //! When a spend must ask before it leaves for its home (F17).
 //!
 //! One that has left for a lost home is stuck until that closes. But asking always would add a round trip to
-//! every call, so a spend asks only on suspicion: a relay has named the home, or a pong from its region is late.
+//! every call, so a spend asks only on suspicion: a relay has named the home, a pong from its region is late, or a
+//! relay there has just lost a gateway.
 //! Relays are not trusted. A word only leads to the question, and only the home's own relays answer that.
 
 #[cfg(test)]
@@ -22,8 +23,8 @@ pub struct Lookout(pub [SilentHomes; POSTS]);
 /// Why a spend asks first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Suspicion {
-    /// The wallet's own line may be the cause.
-    LatePong,
+    /// Of a relay or a gateway. The wallet's own line, or that one machine, may be the cause.
+    Silence,
     Named,
 }
 
@@ -34,9 +35,11 @@ impl Lookout {
 
     /// For a home in the region of these `relays`.
     pub fn suspects(&self, home: Home, relays: &[Trips], now: Millis) -> Option<Suspicion> {
+        let is_silent =
+            is_overdue(relays, now) || relays.iter().any(|it| it.has_just_lost_a_gateway(now));
         match self.names(home) {
             true => Some(Suspicion::Named),
-            false => is_overdue(relays, now).then_some(Suspicion::LatePong),
+            false => is_silent.then_some(Suspicion::Silence),
         }
     }
 }

@@ -12,6 +12,8 @@ pub struct Trips {
     /// When the oldest ping left that nothing has followed.
     asked_at: Option<Millis>,
     heard_at: Millis,
+    /// When it last said that an offer's gateway had fallen silent.
+    let_down_at: Option<Millis>,
 }
 
 impl Trips {
@@ -22,6 +24,15 @@ impl Trips {
     /// Any bytes have come.
     pub fn heard(&mut self, now: Millis) {
         (self.asked_at, self.heard_at) = (None, now);
+    }
+
+    pub fn let_down(&mut self, now: Millis) {
+        self.let_down_at = Some(now);
+    }
+
+    /// Whether the rest of its region may have gone with that gateway, and it has yet to hear so.
+    pub fn has_just_lost_a_gateway(&self, now: Millis) -> bool {
+        self.let_down_at.is_some_and(|at| elapsed(at, now) < limits::NAMING_TIME)
     }
 
     pub fn timed(&mut self, trip: Duration) {

@@ -11,6 +11,9 @@ const TRIPS: [Millis; 6] = [10, 75, 90, 100, 160, 230];
 const LOSS: Millis = 20_000;
 /// From the loss until every relay that is left names the home.
 const NOTICE: Millis = 900;
+/// A relay says so soon that an offer's gateway is silent, and denies nothing once its last word is so old.
+const LET_DOWN: Millis = 125;
+const FRESH: Millis = 150;
 
 #[derive(Clone, Copy, Default)]
 struct Scene {
@@ -21,6 +24,10 @@ struct Scene {
     has_a_liar: bool,
     /// A planted mistake: nobody listens to the posts.
     is_deaf: bool,
+    /// Another: a silent gateway casts no doubt on its home.
+    shrugs: bool,
+    /// And another: a relay that hears no gateway denies all the same.
+    denies_blindly: bool,
 }
 
 #[derive(Debug, Default)]
@@ -47,7 +54,11 @@ fn run(seed: u64, scene: Scene) -> Tally {
     let word = |then| {
         SilentHomes(scene.lost.filter(|_| then >= LOSS + NOTICE).map(home).into_iter().collect())
     };
-    let mut now = 1000;
+    let is_unsure = |at: usize, then| {
+        let is_blind = scene.lost == Some(at) && (LOSS + FRESH..LOSS + NOTICE).contains(&then);
+        is_blind && !scene.denies_blindly
+    };
+    let (mut now, mut let_down) = (1000, None::<(usize, Millis)>);
     while now < 2 * LOSS {
         now += dice.random_range(1..gap);
         for (relay, pong) in relays.iter_mut().zip(&mut pongs) {
@@ -55,6 +66,9 @@ fn run(seed: u64, scene: Scene) -> Tally {
                 relay.heard(at);
                 relay.timed(Duration::from_millis(trip));
             }
+        }
+        if let Some((relay, at)) = let_down.take_if(|(_, at)| *at <= now) {
+            relays[relay].let_down(at);
         }
         for (said, at) in lookout.0.iter_mut().zip(posts).filter(|_| !scene.is_deaf) {
             if scene.has_a_liar && at == first {
@@ -68,12 +82,16 @@ fn run(seed: u64, scene: Scene) -> Tally {
         tally.calls += 1;
         if lookout.suspects(home(to), &relays[to..=to], now).is_some() {
             tally.asked_in_vain += usize::from(!is_lost);
-            if !may_leave(home(to), answers(to, arrival).then(|| word(arrival)).as_ref()) {
+            let is_answered = answers(to, arrival) && !is_unsure(to, arrival);
+            if !may_leave(home(to), is_answered.then(|| word(arrival)).as_ref()) {
                 tally.turned_away += usize::from(!is_lost);
                 continue;
             }
         }
         tally.stuck.extend(now.checked_sub(LOSS).filter(|_| is_lost));
+        if is_lost && arrival >= LOSS && scene.relay_lives && !scene.shrugs {
+            let_down.get_or_insert((to, now + TRIPS[to] + LET_DOWN));
+        }
         // Each offer has a ping beside it, unless one is out.
         if pongs[to].is_none() {
             relays[to].asked(now);
@@ -107,6 +125,20 @@ fn spends_leave_for_a_lost_home_only_until_the_word_has_come_however_quiet_the_w
         assert!(latest(relay_lives, false) <= NOTICE + TRIPS[5] / 2);
         assert!(latest(relay_lives, true) > 5000);
     }
+}
+
+#[test]
+fn behind_a_relay_that_outlives_its_region_spends_stop_leaving_once_the_first_is_let_down() {
+    let is_brief = |scene: Scene| {
+        (0..300).all(|seed| {
+            let lost = seed as usize / 10 % 6;
+            let stuck = run(seed, Scene { lost: Some(lost), relay_lives: true, ..scene }).stuck;
+            stuck.iter().all(|at| at - stuck[0] <= TRIPS[lost] + LET_DOWN.max(FRESH))
+        })
+    };
+    assert!(is_brief(Scene::default()));
+    assert!(!is_brief(Scene { shrugs: true, ..Scene::default() }));
+    assert!(!is_brief(Scene { denies_blindly: true, ..Scene::default() }));
 }
 
 #[test]

@@ -81,12 +81,11 @@ pub struct Line {
 impl Channel<'_> {
     /// Ends if the relay says that the request's gateway has fallen silent.
     pub fn is_let_down(&self) -> impl Future<Output = ()> + use<> {
-        let hint = self.connection.hint();
+        let (hint, relay) = (self.connection.hint(), self.line.hop.peer.clone());
         async move {
-            match hint {
-                Some(hint) => hint.notified().await,
-                None => std::future::pending().await,
-            }
+            let Some(hint) = hint else { return std::future::pending().await };
+            hint.notified().await;
+            relay.let_down();
         }
     }
 

@@ -68,6 +68,11 @@ impl Peer {
     pub fn trips(&self) -> Trips {
         *self.trips.lock()
     }
+
+    /// It has said that an offer's gateway is silent.
+    pub fn let_down(&self) {
+        self.trips.lock().let_down(now());
+    }
 }
 
 #[derive(Default)]

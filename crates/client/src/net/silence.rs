@@ -50,21 +50,24 @@ impl Gateways {
             () = Box::pin(is_given_up) => None,
         };
         let (relay, word) = answer.map(|(relay, word)| (relay, word.unwrap_or_default())).unzip();
-        relay.filter(|_| may_leave(home, word.as_ref())).map_or(Passage::Shut, Passage::By)
+        if let Some(relay) = relay.filter(|_| may_leave(home, word.as_ref())) {
+            return Passage::By(relay);
+        }
+        // Their gateways are likely to be lost too, and would hold up the spends that open other lanes.
+        relays.iter().for_each(Hop::failed);
+        Passage::Shut
     }
 
     /// For an offer that has left by a relay in `region`, whatever its own home. Ends, with a relay elsewhere, if that
-    /// region's home is named and its relays do not deny it: their gateways are then likely to be lost too.
+    /// region's home is named and its relays do not deny it.
     pub async fn way_out(&self, region: &str, sector: Sector) -> Hop {
         loop {
             sleep(limits::RESUME_PACE.mul_f64(rand::random_range(0.5..1.0))).await;
             if let Some(home) = self.named_home_in(region)
                 && let Passage::Shut = Box::pin(self.passage_to(home, region, sector)).await
-                && let way = self.last_way()
                 && let Some(other) =
-                    way.relays(None, sector).into_iter().find(|it| !it.is_in(region))
+                    self.last_way().relays(None, sector).into_iter().find(|it| !it.is_in(region))
             {
-                way.hops_in(region).for_each(Hop::failed);
                 return other;
             }
         }

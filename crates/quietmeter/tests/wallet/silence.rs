@@ -1,12 +1,14 @@
 //! Relays, gateways and regions that fall silent under new calls.
 
-use std::time::Duration;
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 use quietmeter::local::{Program, Shape, Signal};
 use quietmeter_deploy::{NodeRole, OutsideRelay, Topology};
 use quietmeter_protocol::SilentHomes;
-use quietmeter_wallet::Options;
+use quietmeter_wallet::{Options, limits};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::homes::{spends_at, until_open};
@@ -135,14 +137,19 @@ async fn every_relay_names_a_silent_home_and_a_request_waits_for_that() -> Resul
     Ok(())
 }
 
-/// Has a `relay` give this word on silent homes.
-fn says(relay: &StandIn, word: &str) {
+/// What a relay does with a `request` whose word on silent homes is this.
+fn saying(word: &str, request: &http::Request<Bytes>) -> Act {
     let (unchanged, word) = (format!("unless={word}"), Bytes::from(word.to_owned()));
-    relay.rule(move |request| match request.uri() {
+    match request.uri() {
         it if it.path() != SilentHomes::PATH => Act::Pass,
-        it if it.query() == Some(&unchanged) => Act::Late(Duration::from_secs(1), word.clone()),
-        _ => Act::Reply(200, word.clone()),
-    });
+        it if it.query() == Some(&unchanged) => Act::Late(Duration::from_secs(1), word),
+        _ => Act::Reply(200, word),
+    }
+}
+
+fn says(relay: &StandIn, word: &str) {
+    let word = word.to_owned();
+    relay.rule(move |request| saying(&word, request));
 }
 
 /// The queries of the requests for that word since the last time. A spend's own question has none.
@@ -154,9 +161,8 @@ fn queries(relay: &StandIn) -> Vec<Option<String>> {
         .collect()
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_call_asks_first_only_for_a_named_home_and_believes_only_that_homes_relay() -> Result<()>
-{
+/// Three regions, whose listed relays are stand-ins, and the home of the second.
+async fn regions_behind_stand_ins() -> Result<(Testbed, Vec<StandIn>, u64)> {
     let mut relays = Vec::new();
     let list_stand_ins = |topology: &mut Topology| {
         for node in Vec::from_iter(topology.with_role(NodeRole::Relay).cloned()) {
@@ -173,12 +179,55 @@ async fn a_call_asks_first_only_for_a_named_home_and_believes_only_that_homes_re
         Testbed::start_with(program, Shape::default().with_homes(), list_stand_ins).await?;
     let list = until_open(&testbed, 3).await?;
     let home = u64::from(list.open().find(|it| it.region == "r1").expect("it has one").name);
-    testbed.wallet("w", "20").await?;
+    Ok((testbed, relays, home))
+}
+
+/// A new wallet that pays by those `relays`, and keeps its lookout for as long as the task lives.
+async fn running(
+    testbed: &Testbed,
+    name: &str,
+    relays: &[StandIn],
+) -> Result<(Wallet, AbortOnDropHandle<Infallible>)> {
+    testbed.wallet(name, "20").await?;
     let flags = relays.iter().flat_map(|it| ["--relay", &it.url]);
-    Cli(testbed.scratch("w")).run(&Vec::from_iter(["gateways"].into_iter().chain(flags))).await?;
-    let wallet = Wallet::open(&testbed.scratch("w"))?;
+    Cli(testbed.scratch(name)).run(&Vec::from_iter(["gateways"].into_iter().chain(flags))).await?;
+    let wallet = Wallet::open(&testbed.scratch(name))?;
     let warm = wallet.clone();
-    let _warm = AbortOnDropHandle::new(tokio::spawn(async move { warm.keep_warm().await }));
+    Ok((wallet, AbortOnDropHandle::new(tokio::spawn(async move { warm.keep_warm().await }))))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn offers_with_no_home_leave_a_relay_that_has_outlived_its_gateways() -> Result<()> {
+    let (testbed, relays, home) = regions_behind_stand_ins().await?;
+    let padding = "long ".repeat(4000);
+    // A slow machine may take as long as the timeout does.
+    for round in 1..=8 {
+        // The second relay swallows the calls, which alone are long, and names its home once it has had one.
+        let swallowed_at = Arc::new(OnceLock::new());
+        let (since, named) = (swallowed_at.clone(), home.to_string());
+        relays[1].rule(move |request| match request.body().len() > 16 << 10 {
+            true => (since.get_or_init(Instant::now), Act::Freeze).1,
+            false => saying(since.get().map_or("", |_| &named), request),
+        });
+        // The lanes of a new wallet's first calls have no homes.
+        let (wallet, _warm) = running(&testbed, &format!("w{round}"), &relays[..2]).await?;
+        crowd(&wallet, &padding).await?;
+        let is_early = swallowed_at.get().is_some_and(|at| at.elapsed() < limits::SILENCE);
+        let history = wallet.history().await?;
+        let charges = history.iter().filter(|it| matches!(it.event, Event::Call { .. })).count();
+        assert_eq!([testbed.runs("all").await?, charges as u64], [CALLS * round, CALLS]);
+        if is_early {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("calls waited until they timed out")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_asks_first_only_for_a_named_home_and_believes_only_that_homes_relay() -> Result<()>
+{
+    let (testbed, relays, home) = regions_behind_stand_ins().await?;
+    let (wallet, _warm) = running(&testbed, "w", &relays).await?;
 
     let started_there = async || spends_at(&testbed, 1, &["early", "waited"]).await;
     let pay_there = async || {

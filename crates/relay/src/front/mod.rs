@@ -273,9 +273,13 @@ impl Session {
                 Box::pin(turns::grant(&line, &self.caller, &mut exchange)).await;
                 return;
             }
-            Ok(Errand::Warn(known)) => {
+            Ok(Errand::Warn(None)) => {
+                Box::pin(self.relay.cache.lookout.freshness()).await;
+                self.relay.cache.lookout.page()
+            }
+            Ok(Errand::Warn(Some(known))) => {
                 // Every wallet has one open, so it counts as part of its connection, which has one at a time.
-                if let Some((known, Ok(_only))) = known.map(|it| (it, self.listening.try_lock())) {
+                if let Ok(_only) = self.listening.try_lock() {
                     drop(place);
                     holder.may_pay(false);
                     tokio::select! {
