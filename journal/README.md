@@ -119,6 +119,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Events as differences](differences.md). A chat in a quarter of the bytes, with sizes that show no token.
 - [Folding a stream's events](folding.md). Longer gathering, one match for each event, backends in HTTP/1.1, and what a chat still costs.
 - [Stowing answers that have arrived](stowing.md). Where a busy gateway's memory was, why such rows move to a file and are not dropped, and the leads on cost that came to nothing.
+- [The cost of a call with IFMA, and what a gateway's memory is](the-cost-with-ifma.md). Flat profiles, fewer copies, and the allocator's share.
 - [A dead gateway's callers](a-dead-gateways-callers.md). Why new calls were late when its leases ended, and who signs the refunds.
 - [Every other kind of call, timed](every-kind-of-call.md), near and far, and the window that held uploads back.
 - [Steady streams in a table, and counting what they hold](table-of-streams.md). Counting what streams hold, and who gives way.

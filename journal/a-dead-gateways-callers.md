@@ -21,9 +21,9 @@ I rebuilt the scene on twelve shared cores with IFMA. Two gateways and two relay
 ## What it was
 
 The lab's caller looks a cut call up until the store has settled it, and then throws the ticket away. So a new call takes that lane, and is told `already_spent`. That was 611 calls in the last run, a fifth of those seconds' calls.
-By then the relay is a [suspect source](paying-callers-first.md), since resumes and look-ups pay nothing. Such a source gets only 200 refusals of `already_spent` or `in_progress` a second, and each waits for up to 2 s. The look-ups had filled that line.
+By then the relay is a [suspect source](paying-callers-first.md), since resumes and look-ups pay nothing. Such a source gets only 200 refusals of `already_spent` or `in_progress` a second, and each waits for up to 2 s. By reading, the look-ups had filled that line.
 
-A wallet keeps the ticket, so **this rise is the lab's.** `ask_after_loss = true` makes its callers collect theirs. I left the default, since several fault scripts run on it.
+A wallet keeps the ticket, so **this rise is most likely the lab's.** `ask_after_loss = true` makes its callers collect theirs. Both of my runs with that were void, on an overloaded machine, so no run has yet shown the rise gone. I left the default, since several fault scripts run on it.
 
 ## What is the product's
 

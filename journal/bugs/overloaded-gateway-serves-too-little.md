@@ -20,6 +20,16 @@ Calls also [queued for a backend's ping](calls-queue-for-a-backends-ping.md).
 
 **Left.** With a sixth of a core, accepted calls have a p99 of 0.65 to 0.9 s, and the goal is 0.5. No one queue holds them now. Each of a call's half a dozen steps waits for a round of a thread that has no idle time, so the gateway would have to be kept below its capacity.
 
+**Later.** Each script ran once more shortly before 0.5.0, on four cores with IFMA that also ran a compiler. Nothing was changed for them, and all stay open.
+
+| Script | Result |
+|---|---|
+| `excess-chat-halves-what-is-served` | It held, with 87% of its capacity |
+| `sealed-overload-collapses` | It held, with a p99 of 1.3 s |
+| `lost-region-crowds-out-the-others` | It held, with a later p99 of 0.1 s |
+| `starved-gateways-stay-slow-afterwards` | **It failed.** Over a third of the chats still failed 5 to 10 s after the core was back, amid 3,000 offers a second. The calm load took 80% of that core, where the script expects under half |
+| `overloaded-gateway-is-slow-for-taken-calls` | Not judged, since its control was slow |
+
 **Tests.** The scripts, `idle_time_sets_no_limit_and_soon_lifts_one` and `an_overload_that_comes_in_waves_makes_only_the_first_late`.
 
 **Cost.** A thread reads its processor time at each tick. On a shared core, events can be later before calls are refused.
