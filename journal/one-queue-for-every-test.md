@@ -83,6 +83,9 @@ Its first form ran the manual's tests, which needed the whole product built for 
 | 10 | Beside eight checkouts, at a load of 150 to 1,200 | 43.2 min | All 2,769 passed |
 | 11 | From a fresh clone, beside the end of run 10. Its builds took 9.7 min | 21.3 min | 2,791 passed, and one script [lost its port](tests-that-fail-by-chance.md#with-one-queue) |
 | 12 | In the clone of run 11, so with its builds warm | 13.3 min | 2,791 passed, and one script's relay [froze too late](tests-that-fail-by-chance.md#with-one-queue) |
+| 13 | 4ab49210, with its builds warm | 13.2 min | All 2,792 passed |
+| 14 | The same commit, from a fresh clone | 19.5 min | All 2,792 passed |
+| 15 | The same commit, on another machine, from a fresh clone | 23.4 min | All passed |
 
 The first one's builds ended after 7.8 minutes. It took 28,900 s of CPU, which is 15 minutes of 32 cores with none idle. So no order of jobs can do better there, and further gains must come from less work:
 
