@@ -86,6 +86,7 @@ Its first form ran the manual's tests, which needed the whole product built for 
 | 13 | 4ab49210, with its builds warm | 13.2 min | All 2,792 passed |
 | 14 | The same commit, from a fresh clone | 19.5 min | All 2,792 passed |
 | 15 | The same commit, on another machine, from a fresh clone | 23.4 min | All passed |
+| 16 | From a fresh clone, with [one unit to a crate](#one-unit-to-a-crate), beside eight checkouts at a load of 120 to 350 | 31.2 min | All 2,804 passed |
 
 The first one's builds ended after 7.8 minutes. It took 28,900 s of CPU, which is 15 minutes of 32 cores with none idle. So no order of jobs can do better there, and further gains must come from less work:
 
@@ -114,3 +115,46 @@ The disk was not being measured when the script itself failed, so the cause is l
 Now the scripts' and `Testbed`'s clusters keep their files in `/dev/shm`. No such test cuts the power, and a killed process loses no unsynced write, so none of them could tell a missing sync before either.
 The queue also counts a saturated disk as busy cores, and that script's wait for its set-up is 400 s.
 In memory, 76 scripts and 137 Rust tests that handle files, users or namespaces all passed, with `soak` and `reopen-is-slow-with-many-shards` among them.
+
+## One unit to a crate
+
+A fresh clone cost six to ten minutes more than a warm one. The guess was that something is built twice or for nothing, so the CPU time of every compiler was sampled from `/proc`.
+Little was. The time sat in a few crates that await large futures: one test binary took 613 s, and optimizing the two release programs at link time took 1,460 and 1,590 s.
+
+Rust splits a crate into sixteen codegen units, and gives each its own copy of the inline code and destructors that it uses. That these copies are the cost was inferred from the figures below, and not profiled.
+Each is one compile of the same source, on a busy machine:
+
+| Units | The privacy tests, CPU | The proxy's crate for release, CPU | Its bitcode |
+|--:|--:|--:|--:|
+| 16 | 121 s | 123 s | 46 MB |
+| 4 | 70 s | | |
+| 1 | 43 s | 80 s | 17 MB |
+
+| Option | Result |
+|---|---|
+| One unit in the tests' build | Kept, in `.ci/run` alone. A unit uses one core, so a rebuild after a small edit would be slower |
+| One unit in the release build | Kept. On 32 idle Zen 3 cores its CPU fell from 4,783 to 2,764 s and its wall time rose from 211 to 292 s, in one build each. The program shrank from 110 to 65 MB |
+| Clippy's C libraries and macros unoptimized | Kept. It never runs the libraries |
+| No release program of the simulator | Kept. No script runs it, and it took 118 s even without LTO |
+| Test binaries unoptimized | The privacy tests then took 13 s. Rejected: Cargo has no profile for one target, and these tests run wallets in their own process |
+| The lab without LTO | Not tried. Cargo sets that for a whole build, so the libraries would be compiled twice, or scripts would not run the program that ships |
+| No examples | They take about 50 s in all, and a check runs one |
+
+The release programs were timed in turn, three times each, without IFMA. The host withheld cores in three of the six runs, so this shows no slowing and proves little.
+The provider's CPU for a short call was 1,119 µs, void and 1,510 before, and 1,166, 1,614 and 1,014 after. For a chat it was 2,931, 3,956 and 2,881 before, and 2,286, 3,655 and 2,607 after.
+
+| CPU in a whole run on a busy machine | Before, in `costs.tsv` | Run 16 |
+|---|--:|--:|
+| The release build | 6,314 s | 3,231 s |
+| The tests' build | 5,127 s | 3,132 s |
+| Clippy | 1,072 s | 640 s |
+
+The price is a longer chain. In run 16 each crate's one thread got a third of a core, and the builds took 17 minutes.
+
+## On two cores
+
+Jobs without deadlines get only idle time, and were ended after an hour. On two cores the builds alone take about that long, so clippy and the slowest models would have been ended as hung.
+This was found by reading. Their limit now grows as the cores get fewer.
+
+A sample of 34 jobs then ran on two cores, with builds that had been made before. It had three heavy scripts, the script with eight clusters at once, the browser's and x402's checks, two chaos runs, the soak, a flood and a model.
+One failed, for [a race of its own](tests-that-fail-by-chance.md#signals-and-clean-ups). The lab's benchmarks, the other floods and `wallet::damage` were not among them, and no whole run has been made on two cores.
