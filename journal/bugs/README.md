@@ -77,6 +77,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A gateway that stood still for 30 s lost charged results](stalled-gateway-loses-results.md)
 - [A batch on MCP's older transport was charged before its results](mcp-batch-is-charged-early.md)
 - [A gateway that stopped charged its tools before their results](stopping-gateway-charges-tool.md)
+- [A rotation that had stopped half-way looked done](half-done-rotation-looks-done.md)
 - [A dead shard was a final error behind a relay](dead-shard-final-error.md)
 - [Cheap calls starved a dear one](dear-call-starves.md)
 - [A backend's death before its trailer cost the maximum](death-before-trailer.md)

@@ -225,6 +225,17 @@ impl Operator {
     }
 }
 
+/// What `status` says of a `rotate` that has stopped between handing a seed out and setting its switch. One with
+/// `at_once` may have got as far as a generation whose seed the thief has.
+pub(super) fn unfinished(notices: &Notices) -> Option<Concern> {
+    // A generation is announced when the seed before it is handed out.
+    let wanted = notices.announced().saturating_sub(1);
+    let problem = format!("a rotation is unfinished: no switch to generation {wanted} is set");
+    let advice = "Run `quietmeter rotate` again. After a theft add `--now`, since the thief may \
+                  have the present key.";
+    (wanted > notices.schedule().newest()).then(|| degraded(problem, advice))
+}
+
 const NEWEST_SEED: &str = "quietmeter_gateway_newest_seed";
 
 fn names(all: &[String]) -> String {

@@ -152,6 +152,7 @@ impl Operator {
         attention.extend(lagging);
         attention.extend(clones(&processes));
         let notices = chain.ok().and_then(|chain| chain.verify(&self.cluster.deployment).ok());
+        attention.extend(notices.as_ref().and_then(super::rotate::unfinished));
         let known = notices.as_ref().zip(head).map(|(it, head)| (it.schedule(), head.epoch));
         if let Some((schedule, epoch)) = known {
             // It fails only if the certificates cannot be read, which has been noted above.

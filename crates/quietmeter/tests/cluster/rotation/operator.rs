@@ -5,8 +5,10 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use quietmeter::local::Shape;
-use quietmeter_deploy::{Bundle, NodeRole};
+use quietmeter::operator::Operator;
+use quietmeter_deploy::{Bundle, NodeRole, Offline};
 use quietmeter_lab::{CHAT, Testbed};
+use quietmeter_protocol::Chain;
 use quietmeter_protocol::api::BUILT_IN_PATH;
 
 use super::note_spender::Keys;
@@ -74,6 +76,25 @@ async fn a_directory_that_has_lost_its_bundles_passes_a_seed_that_is_out() -> Re
     let said = quietmeter(&testbed, &["rotate", "--now"]).await?;
     assert!(said.starts_with("generation 2 began"), "{said}");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_rotation_that_has_stopped_half_way_is_named_until_it_is_finished() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    quietmeter(&testbed, &["rotate"]).await?;
+    // All that `rotate --now` does before its second switch.
+    let Operator { cluster, ledger, credentials, .. } = &testbed.operator;
+    let known = ledger.offer_notices(&Chain::default()).await?.verify(&cluster.deployment)?;
+    let offline = Offline::open(&cluster.directory)?;
+    let notices = cluster.release(&offline, 2, &known, credentials.revoked())?;
+    ledger.offer_notices(notices.chain()).await?;
+    ledger.switch(1, true).await?;
+
+    let said = quietmeter(&testbed, &["status"]).await.unwrap_or_else(|it| it.to_string());
+    assert!(said.starts_with("needs attention") && said.contains("generation 2 is set"), "{said}");
+    let said = quietmeter(&testbed, &["rotate", "--now"]).await?;
+    assert!(said.starts_with("generation 3 began"), "{said}");
+    testbed.until_healthy().await
 }
 
 #[tokio::test]
