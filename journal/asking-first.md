@@ -93,10 +93,40 @@ Each of these scenes ran once, unless it says otherwise. No job ran twice, and n
 A relay that outlives its gateways takes about 1.1 s to name its home, since it must first miss them and then hear two spares. Near wallets send all their calls into that second, which accounts for the failed jobs.
 By our reading, the later calls waited for new lanes: the way out was then only for spends whose own home was named, and a draw has none. It now goes by the relay's region.
 
+### A relay that outlives its gateways
+
+Relays are meant to be run by someone else, so this may be the usual way to lose a region. These are single runs of `inland-cut`, on four cores of a busy machine with IFMA. A near wallet is the hard case.
+
+| Version | Late calls: near; default | The last began after | Failed jobs |
+|---|---|---|---|
+| The way out only for spends with a home | 203 in all | 5.2 s | 28 |
+| For any spend, by its relay's region | 50; 15 | 1.4 s | 20; 7 |
+| A silent gateway casts doubt too, and the relay answers after two spares' words | 41; 15 | 1.0 s | 23; 8 |
+| It answers only 1.5 s after its own gateways' last word. One near wallet alone, with no audit | 3 of the 30 in the first 2 s | 0.26 s | 1 |
+
+The wallet already heard of a silent gateway after 125 ms, and only hedged. Now that also makes its next calls ask first, for 1.5 s. That alone would gain nothing, since the relay went on denying the loss from an old word.
+So a relay holds a plain question while it has no fresh word, and the wallet gives the home up after 700 ms. It then also keeps its splits and draws off that region's relays.
+
+**Our wrong guess** was that two spares' words would do. A trace showed the relay denying at 0.7 s, and naming the home only between 1.1 and 1.5 s. It asks its spares in turn, and far ones learn late.
+The model has both rules, and fails without either. A single frozen gateway now costs the next 1.5 s of calls one more round trip.
+
+`offers_with_no_home_leave_a_relay_that_has_outlived_its_gateways` covers the way out, and fails without it. Its first form counted searches for lost answers, and passed without it too.
+
+### At 70% of capacity
+
+All twelve gateways shared two cores, and got 670 forged calls a second beside the wallets'. Each scene ran once, on a machine with three times more work than cores, where near calls had a median of 190 ms with or without the fault.
+No new call failed, no job ran twice, and nothing unanswered was charged. Forged calls are in no history, so the totals were not audited.
+
+| Scene | Longest new call: near; default | Beyond the goal |
+|---|---|---|
+| A gateway is frozen | 536; 836 ms | 6 of 1,275. The last began 9 s after the fault, so the machine may be the cause |
+| A relay is cut | 1,360; 437 ms | 21 near ones, in the first 3.3 s. Their lanes' tickets were probably behind that relay, which we did not trace |
+| A store node is cut | 499; 512 ms | None |
+
 ## What has not been measured
 
-- That last change. No test covers the way out either: only the scenes above have met it.
-- Any fault at 70% of capacity, a single gateway's or the ledger's leader's fault, and a line that loses 10%. Those scenes ran out of time, or failed in their set-up.
-- The default wallet's burst, TLS, and a roll from 1e89b94a.
+- The last row of the table on relays as a whole scene, with its audit. Its tries met a machine so busy that calls were late before the fault.
+- A lost region or ledger's leader at 70% of capacity, and a line that loses 10%.
+- TLS, and a roll from 1e89b94a.
 - The ping's cost by itself. The figures with it come from another day's runs.
-- The simulator has not been run with the quick closing's own rule, and the new tests of processes have not been seen to fail without their fixes.
+- The simulator has not been run with the quick closing's own rule, and the first tests of processes have not been seen to fail without their fixes. None covers the way from a relay's hint to a call's question.

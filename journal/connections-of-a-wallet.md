@@ -18,7 +18,7 @@ So a wallet that is making calls still keeps a connection to each relay. The fir
 A relay allows 256 streams on a connection, and the wallet kept four. The HTTP/2 library queued a further request unseen, so the 1,025th call waited a minute and blamed the network.
 The pool now counts streams, and opens another connection when all are full. The proxy's 2,048 connections became 12,000, and a device's 2,048 lanes became 16,384, since each open call holds one.
 
-**10,000 open calls are not reached.** Both tries of `tests/fault-waits open` ran on a machine with four times more work than cores.
+**10,000 open calls were not reached.** [Later runs](thousands-of-open-calls.md#on-real-processes) got further. Both of these tries of `tests/fault-waits open` ran on a machine with four times more work than cores.
 
 | Try | Outcome |
 |---|---|

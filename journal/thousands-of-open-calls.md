@@ -54,6 +54,25 @@ so the rate is three times the charge over the size of a lane. With 32 calls or 
 Upkeep read all lanes after each built-in call, and so did each poll while a call was short of money. With 10,000 lanes the model took 2.2 ms for a call, on a busy machine.
 Such readings now pause for 10 ms for each 256 lanes. With twice that pause the model took 0.17 ms.
 
+## On real processes
+
+`tests/fault-waits open` keeps 500 calls waiting until 10,000 have begun. Each reserves $0.001. These are single runs on a busy machine with IFMA.
+
+| | Open at once | Failed | The proxy's memory; CPU |
+|---|--:|--:|---|
+| From $20, which they would half reserve, on a starved machine | 3,183 | 1,148 | 512 MiB; 278 s |
+| From $50 | 6,018 | 500, which waited so long that the scene hung up | 718 MiB; 257 s |
+| With both changes below | 7,253 | None, and the audit was exact | 831 MiB; 188 s |
+
+**Draws took three times what their lanes could use.** A second run stopped at 6,720 after 31 draws, with an eighth of the money reserved. A draw may take thrice what waiting calls need, which serves a burst sooner.
+The model had missed that, since its queue was short whenever a draw began. With a full queue it stops at 6,799. Now a device with 256 calls open draws only what they need, and the model reaches 10,000 from $35.
+
+**Each open call woke about twenty times a second,** by our count, since two of its watches slept in eighths. Now it is four. That was not timed by itself.
+
+**10,000 at once have still not been seen on real processes.** In the last run 500 calls waited about 50 s, while the machine's load rose to ten times its cores. That may be starvation or a second limit. The model, with the same amounts, shows none.
+
+Behind a single relay, 4,096 calls begin, which is that relay's limit for one address. The next ones were refused with 429, and reached their apps over 30 s later as `answer_lost`. Their charges were not checked.
+
 ## What is left
 
 Calls begin until they reserve a third of the balance, and mostly two fifths. At most 1,024 may wait for lanes at once, so 10,000 cannot come in one burst.
