@@ -115,6 +115,11 @@ impl Cluster {
     pub async fn founded(nodes: usize) -> Self {
         let mut cluster = Self::new(nodes, DAY_MS);
         cluster.found(3).await;
+        // A node that joins may hear the keepers before a peer, and then has the map's version leap.
+        // It serves the map only once that is over (M3).
+        for node in 0..nodes {
+            cluster.operator_at(node).watch_map().await;
+        }
         cluster
     }
 
