@@ -74,8 +74,34 @@ Applying a deposit takes the same CPU time on every node, and nothing slows a ma
 
 An audit of 204 store nodes took 16 s from a far region.
 
-### Our mistakes
+## A region's share of chat
+
+One region had 30 gateways' machines of 8 cores, 112 relays and 104 machines of load with 4 each, and 12 store nodes: 1,128 cores, with IFMA. The build was c3090bdd, and each call had its own connection. It took 239 core-hours.
+
+| | The whole share, 45 s | Half of it, 60 s, with faults |
+|---|--:|--:|
+| Verdict | **Void:** the load was 219 ms late at p99 | **Void:** 68 ms late |
+| Offered a second | 41,350 | 22,140 |
+| Served | **29,600** | 21,700 |
+| First byte, p50 and p99 | 1.1 s, 17 s | 0.18 s, 3.9 s |
+| Events, p50 and p99 | 0.2 s, 6.6 s | 0.09 s, 1.7 s |
+| Gateway's and relay's CPU for a chat | 2.9 and 2.4 ms | 3.1 and 2.3 ms |
+| Wrong answers | 0 | 0 |
+| Time that the hosts withheld from the median gateway, and from the worst | 12%, 53% | 19%, 63% |
+
+**So the share does not hold on these machines, and they cannot say what its p99 would be on good ones.** At the whole share the rate was steady, the rest was refused, and 27 calls of 1.3 million lost their connection for good.
+
+We sized it by [the rehearsal](rehearsing-the-full-size.md), at 370 chats a relay and 1,390 a gateway, and that was the wrong guess: **a machine carries less in a large region.**
+Each relay has links to every gateway, and a link's round writes whatever streams it has. With 3,360 pairs, a link had about 100 streams and not 1,500, so its packets were nearly as many for a fifteenth of the events.
+A gateway's machine sent 96,000 segments a second at half the load, and 103,000 at the whole. A relay's sent 85,000 for 195 chats, where the rehearsal's sent 76,000 for 300. That cause is inferred from those counts.
+The remedy to try is to give each relay a few gateways of its own, or to have fewer and larger relays. The target's 8 gateways a region would have a quarter of these links.
+
+In the second run a gateway lost power for 10 s. Its 7,066 streams were cut, and every such call got its ticket, the last after 22 s. For the next 10 s p99 was 5 to 13 s. A relay's loss for 10 s did not show above the noise, and 2,127 answers were resumed.
+
+One machine of load had not finished the first run, so the audit could not be exact. It was $167 above the tickets' $30,438, and such a machine spends $163.
+
+## Our mistakes
 
 - The first cluster took 376 core-hours, the second 231, and two small ones 48. Starting each large one took 60.
-- We gave the load too little time to settle its doubts after a fault, twice, though the last two journals warn of that.
+- We gave the load too little time to settle its doubts after a fault, three times, though the last two journals warn of that.
 - A relay's machine sent 22 segments for each short call, where loopback shows 10 in both directions together. The kernel's count probably includes the tunnel's own, also in earlier journals.
