@@ -122,7 +122,10 @@ class OrderRules:
             require_delivery(self.check, DELIVERED[kind], is_within(paid, got), order, works, story)
         if any(got):
             # A session's instalments may be at any gateway.
-            is_costly = self.check.is_costly(order["sent"], order["ended"], works * (kind not in SESSIONS))
+            own = works * (kind not in SESSIONS)
+            # The call of a killed wallet runs on, and is free if its gateway then dies.
+            ended = max([order["ended"], *(work["ended"] or 0 for work in own)])
+            is_costly = self.check.is_costly(order["sent"], ended, own)
             self.check.count["(orders that were partly free)"] += not is_within(got, paid)
             self.require(KEPT, is_within(got, paid) or is_costly, story)
 
@@ -203,4 +206,5 @@ def plants(r, base):
         yield KEPT, free | amid(("kill", other), ("kill", r["stores"][0]), ("kill", "ledger-0"))
         yield KEPT, free | {"faults": r["faults"] + [amid(("kill", other))["faults"][-1] | dict(down=set())]}
         yield REPEAT, spoilt(order, replies=[reply] * 2) | charged(order, order["wallet"], BASE_FEE + RESULT)
-        yield RETRY, spoilt(order, ended=2e9, replies=[reply | dict(headers={"x-should-retry": "true"})])
+        refusal = reply | dict(headers={"x-should-retry": "true"})
+        yield RETRY, spoilt(order, replies=[refusal]) | {"works": early}
