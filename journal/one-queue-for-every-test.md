@@ -87,6 +87,7 @@ Its first form ran the manual's tests, which needed the whole product built for 
 | 14 | The same commit, from a fresh clone | 19.5 min | All 2,792 passed |
 | 15 | The same commit, on another machine, from a fresh clone | 23.4 min | All passed |
 | 16 | From a fresh clone, with [one unit to a crate](#one-unit-to-a-crate), beside eight checkouts at a load of 120 to 350 | 31.2 min | All 2,804 passed |
+| 17 | From a fresh clone, on 23 cores, beside other work. Its builds took 10.7 min | 28.7 min | 2,814 passed, and a test of the ledger [read its map too early](tests-that-fail-by-chance.md#a-leap-after-founding) |
 
 The first one's builds ended after 7.8 minutes. It took 28,900 s of CPU, which is 15 minutes of 32 cores with none idle. So no order of jobs can do better there, and further gains must come from less work:
 
@@ -143,11 +144,13 @@ Each is one compile of the same source, on a busy machine:
 The release programs were timed in turn, three times each, without IFMA. The host withheld cores in three of the six runs, so this shows no slowing and proves little.
 The provider's CPU for a short call was 1,119 µs, void and 1,510 before, and 1,166, 1,614 and 1,014 after. For a chat it was 2,931, 3,956 and 2,881 before, and 2,286, 3,655 and 2,607 after.
 
-| CPU in a whole run on a busy machine | Before, in `costs.tsv` | Run 16 |
-|---|--:|--:|
-| The release build | 6,314 s | 3,231 s |
-| The tests' build | 5,127 s | 3,132 s |
-| Clippy | 1,072 s | 640 s |
+| CPU in a whole run on a busy machine | Before, in `costs.tsv` | Run 16 | Run 17 |
+|---|--:|--:|--:|
+| The release build | 6,314 s | 3,231 s | 2,766 s |
+| The tests' build | 5,127 s | 3,132 s | 2,230 s |
+| Clippy | 1,072 s | 640 s | 282 s |
+
+The load differed between these runs, and accounts for part of each difference.
 
 The price is a longer chain. In run 16 each crate's one thread got a third of a core, and the builds took 17 minutes.
 

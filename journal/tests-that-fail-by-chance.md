@@ -112,4 +112,20 @@ Nothing was found among fixed ports, names made from process ids, ports that are
 Both failures came while a compiler or a second loop shared those cores. `cut-tls-reply-looks-whole` did not make its wallet within 50 s. `rotate-leaves-proves-entries-only` failed six more times in six with a tenth of a core:
 a call that fetches and checks a proving key took over its 40 s. The queue gives it eight times that share, so both limits stay.
 
-So quick tests do not fail by chance, and slowness alone seldom fails a script. What is left are rare races in tests of processes. One pass over those takes hours on two cores, and most of the Rust ones were not looped.
+So slowness alone seldom fails a script. One pass over the tests of processes takes hours on two cores, and most of the Rust ones were not looped.
+
+## A leap after founding
+
+From the first of those loops it seemed that quick tests do not fail by chance. The next whole run showed that this was wrong: a second of CPU had bought the test that failed only six runs.
+
+`a_ledger_that_is_not_being_restored_is_shown_nothing` compares the shard map before and after three lies, and its version had risen by one. A node that joins a new ledger may hear the keepers before it hears a peer.
+It then makes the version leap, as after a restart, and the keepers confirm that a moment later. That is safe, so the test was wrong.
+
+| `Cluster::founded` returns | Failures, twelve at once on two cores |
+|---|--:|
+| Once the keepers have their first records, as it did | 7 of 564 |
+| Once any node serves the map. The guess was that every founding has a leap | 6 of 802 |
+| Once every node serves it. Kept | 0 of 1,450 |
+
+Tests of that size then got more runs, sixteen at once. The ledger's 59 passed 1,303 times. Of 1,389 runs of 154 tests of the store, the gateway and the relay, two failed. Both were
+`a_flood_is_refused_as_overload_and_settling_goes_on`, whose settlement found no majority in time behind 20,000 claims, with about a tenth of a core. In the last two whole runs it took 2 s and passed, and it is unchanged.
