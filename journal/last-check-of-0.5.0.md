@@ -14,3 +14,49 @@ These ran on 4ab49210.
 | 2,337,328,173 | 3,000 | No violation |
 
 In each of the four traces, the ledger went back to an earlier restored history during a later restore. That is [the known issue](map-after-a-rollback.md).
+
+## The first pass
+
+The recorder had three cores, which it fills by itself, and the machine's load was 90 to 190. Chaos ran beside a compiler.
+
+| Run | Commit | Seed | Chats | Outcome |
+|---|---|--:|--:|---|
+| `single --homes --distance 40`, two faults, to try the new checks | 4ab49210 | 769760 | 745 | Passed |
+| `single --homes --distance 40`, 15 faults of regions, homes, relays and gateways | 4ab49210 | 119556 | 9,082 | **One breach:** a call started after 15.2 s |
+| `storm --homes --crowd 200` | bc9788a2 | 263473 | 1,636 | **One breach,** which was the recorder's |
+| `storm --replicas 5 --more kills,copies` | bc9788a2 | 955591 | 7,490 | **Two breaches:** it did not heal in 120 s, and wallets paid after 129 to 166 s |
+| `reopen`, on four cores | bc9788a2 | 846366 | 1,616 | Passed |
+| `chaos --homes --faults regions` | 4ab49210 | 395855 | 10,959 spends | Passed |
+| `chaos --replicas 5` | 4ab49210 | 619752 | 10,600 spends | Passed |
+
+**Silent regions (H7, H11).** The only earlier run had 53 breaches, after it had been starved. None of them came back. In five losses of a region, relays named its home after 0.2 to 0.7 s, and it closed after 3.9 to 5.2 s.
+Neither blip closed a home, and one that had only lost its majority closed after 11.8 s. Three of 1,284 calls beside those losses waited over 4 s to start: 9.4, 13.0 and 15.2 s, where the manual says about 10 and the new check allows 15.
+The last was a direct wallet's, sent 0.5 s after the cut. Such a wallet bears 10 s of a gateway's silence before it asks another, and must then cancel and prove again. That fits, but its log does not show it.
+
+**The recorder's mistake.** Once the cluster was healthy, it looked for each wallet's first paid call among the last 400. With a crowd, wallets that had paid after 7 to 13 s seemed to take 77 to 85. It now looks at all calls since the faults ended.
+Another model read that change, and found it as strict.
+
+**The storm that did not heal.** Its last round had killed every store node, rotated the key and emptied a ledger node. A run of all tests shared its cores. In the 193 s that followed, each store node's busiest thread ran for 36 s and waited 53 s for a core.
+Links timed out, and three store nodes fell out and rejoined. The ledger took the delays for distance, restarted with longer limits, and had no leader for 22 s. A replay took 1 to 2.7 s, against 0.02 s afterwards, and the wallets' merges crawled.
+It then healed by itself, with exact books. The same seed passed on five cores, but ended before that round, so that shows nothing.
+
+## Scripts of earlier bugs
+
+182 scripts that are no part of the tests ran, on 1bc24504 or bc9788a2. 172 held, and none showed its bug again.
+
+| Scripts | Outcome |
+|--:|---|
+| 8 | They give `restore` flags that it has lost, and those flags were their subject. Two others held once the flag was left out |
+| 1 | Its control failed by a known issue: with epochs of 30 s and no gateway, a call takes 60 s to fail. Its own bug was absent |
+| 1 | It builds an altered copy of the product, and was stopped |
+
+One of the 172 could not set up at first, at a load of 300, since its gateway was down. Its log was not kept, so that is not traced.
+
+## Changed tests
+
+| Test | Verdict, by reading |
+|---|---|
+| The package's test of `close()` | Stricter. It has the same assertions, with a prompt refund and with a late one |
+| The recorder's race with short epochs (80dc3564) | Stricter. Two runs now fail it, and all that failed before still does |
+| `a_tool_whose_stream_has_gone_is_refused_unpaid` | As strict. Its refusals are unchanged, and a batch with no results has its own test |
+| `lost-home-holds-calls-up` | Stricter. More calls meet the loss, under the same limits |
