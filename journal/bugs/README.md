@@ -508,3 +508,5 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Relays refused short calls until only refusals filled their lines](refusals-fill-the-line.md)
 - [A purse full of open calls held up a rotation, and could fail to close for good](full-purse-never-closes.md)
 - [`renew` passed over every provider but one](renew-passes-over-other-providers.md)
+- [A direct wallet waits 15 s to connect to a silent gateway](direct-wallet-waits-to-connect.md)
+- [A rotation pauses an allowance's owner for 25 s](rotation-pauses-an-owner.md)
