@@ -203,6 +203,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Speed against `baseline`](speed-against-baseline.md). What was tried on the way to 0.1.0.
 - [The figures of 0.2.0](figures-of-0.2.0.md). What that release published.
 - [The figures of 0.4.0](figures-of-0.4.0.md), and of the work that followed it.
+- [The figures of 0.5.0](figures-of-0.5.0.md). Every run beside 1e89b94a, the baseline and the peers.
+- [Releasing 0.5.0](releasing-0.5.0.md). The upgrade as an operator meets it, the fixtures that were missing, and a search for dead code.
 - [The figures of the first scheme](figures-of-groth16.md). Calls, proofs and wallets, while every spend was a Groth16 proof.
 - [Earlier figures for capacity](earlier-capacity.md). Measurements of the store that the manual no longer shows.
 - [0.4.0 at full size](full-size-of-0.4.0.md). Sealed calls and chat on many machines, and what gave way.
