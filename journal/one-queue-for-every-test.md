@@ -88,6 +88,7 @@ Its first form ran the manual's tests, which needed the whole product built for 
 | 15 | The same commit, on another machine, from a fresh clone | 23.4 min | All passed |
 | 16 | From a fresh clone, with [one unit to a crate](#one-unit-to-a-crate), beside eight checkouts at a load of 120 to 350 | 31.2 min | All 2,804 passed |
 | 17 | From a fresh clone, on 23 cores, beside other work. Its builds took 10.7 min | 28.7 min | 2,814 passed, and a test of the ledger [read its map too early](tests-that-fail-by-chance.md#a-leap-after-founding) |
+| 18 | Nearly quiet, from a fresh clone. The tests' build took 4.9 min, and the release 7.1 | 18.4 min | All 2,816 passed |
 
 The first one's builds ended after 7.8 minutes. It took 28,900 s of CPU, which is 15 minutes of 32 cores with none idle. So no order of jobs can do better there, and further gains must come from less work:
 
