@@ -65,7 +65,7 @@ In these runs, six silent regions' homes were named after 0.2 to 0.7 s, and clos
 **The holder's job** was refused twelve times in 46 s, retryably, while [its owner crossed](bugs/rotation-pauses-an-owner.md). The holder paid after 52 s, with its older call still open, so F24 itself held.
 
 **The recorder's mistakes.** A killed wallet's call ran on, and its gateway died 2.7 s later. It was rightly free, but the recorder looked for faults only until 2 s after the app's end. It now looks until the backend's, and another model read that change.
-One plant lasted for ever, so a later kill of the package excused it. Both are mended. The crash came too late for that: a new plant needs a chat, and `roots` makes none. `plants` in promises_silence_rules.py should return early then.
+One plant lasted for ever, so a later kill of the package excused it. Both are mended. So is the crash: a new plant needed a chat, and `roots` makes none.
 
 **Not checked on the frozen code.** `reopen` and chaos ran only in the first pass. Short epochs, wrong clocks, slow disks and lines, replaced nodes, rushes and most single faults had no run of the recorder at all. No run had 9e3c68c4, which changes `status` and `rotate`.
 

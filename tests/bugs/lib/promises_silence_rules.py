@@ -93,7 +93,7 @@ def early_closings(check: Check) -> None:
 
 def plants(r: Record, base: Check) -> Iterator[tuple[str, Record]]:
     """Each tells of a home that is lost long before the first true fault."""
-    if not r["openings"]:
+    if not r["openings"] or not r["calls"]:
         return
     region, name = r["openings"][0]["region"], 2**56 - 1
     inside = nodes_in(r, region)
