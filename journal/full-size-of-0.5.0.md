@@ -35,7 +35,7 @@ Six load machines had fallen behind in a ramp before it, so the others took thei
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | | 266 | 250 | 98 | 59 | 713 | 152 | 13 | 170 |
 
-That is what [1e89b94a cost](where-the-time-goes.md) at this size on other machines: 690, 150 and 170. **So with IFMA, short calls have become no cheaper in a cluster,** though one machine without it shows 0.57.
+That is what [1e89b94a cost](where-the-time-goes.md) at this size on other machines: 690, 150 and 170. **So with IFMA, short calls have become no cheaper in a cluster,** though one machine without it shows 0.57 to 0.63. These two runs were not paired.
 
 The tail belongs to a few machines. Four regions had a p99 of 181 to 261 ms and one failure between them, and the other two 627 and 1,425 ms. The hosts withheld 3% of the median gateway's time, and 34% of the worst one's.
 A gateway's share of the calls is fixed by sector, so a starved one refuses what it cannot do, and its callers come back.
