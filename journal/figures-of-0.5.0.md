@@ -52,6 +52,18 @@ quietmeter-lab bench --workload crates/lab/workloads/paced.toml --rate 1200 --du
 **All three are valid, and miss every goal.** They are no better than [the one earlier run](stowing.md#beside-the-last-release), which served 4,960 at a p99 of 89 ms.
 There the relays refused. With [two more cores](floor-of-a-relay.md) for them, over 96% of the refusals are the gateway's, for want of time. Runs of 15 s had shown next to no failures with this split, and did not foretell these.
 
+### With IFMA
+
+The same command ran on 32 idle cores of a Zen 4, with the build 40a0ca36. All three runs were valid, and no answer was wrong. The last has one run and another split of the cores.
+
+| Cores of the provider; relays | Served a second | Failed | First byte, p50 and p99, ms | Events' p99 | Provider's and relay's µs |
+|---|--:|--:|--:|--:|--:|
+| 12; 10, the default | 5,027 | 3.3% | 40, 146 | 238 | 1,591; 1,839 |
+| The same | 5,080 | 2.2% | 28, 100 | 226 | 1,521; 1,844 |
+| 11; 12 | 5,186 | 0.4% | 29, 138 | 155 | 1,430; 1,823 |
+
+Here the relays give way first, with 9.3 of their 10 cores in use. With 12, nearly all refusals were the gateway's, though it used under 7 of its 11 cores on average. Why is not traced, and is where to look next.
+
 ## Beside the baseline
 
 The baseline is [1ddf7741](baseline.md), and not release 0.2.0. It pays by Groth16 and has no relay, so today's lab cannot load it. Each side ran its own `bench --gateways 1 --threads 12 --workload crates/lab/workloads/kept.toml`. No run was void, and no call failed.

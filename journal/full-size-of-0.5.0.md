@@ -100,6 +100,18 @@ In the second run a gateway lost power for 10 s. Its 7,066 streams were cut, and
 
 One machine of load had not finished the first run, so the audit could not be exact. It was $167 above the tickets' $30,438, and such a machine spends $163.
 
+## Every node on one machine
+
+`tests/full-size DIR --chat --faults --rate 1200` ran 48 gateways, 12 relays and 204 store nodes on 32 idle cores with IFMA. The build was 40a0ca36, and its files were in memory. Funding 2,000,004 deposits took 144 s.
+A store node, a relay and a gateway were killed in turn, and then a region was cut off for 30 s.
+
+**The run was valid, no answer was wrong, and the audit equalled the tickets to the nano-dollar.** It served 1,176 of 1,200 chats a second, with a median wait of 26 ms and a p99 of 3 s.
+The 2,415 calls that failed were nearly all streams of the killed gateway and of the region. In the last 40 s, after the heal, one failed.
+
+Its waits say little. The machine was nine tenths busy, since a gateway with 25 chats a second shares no batch and takes 7.9 ms for each. The worse p99 of any two seconds was never under 0.2 s, and was 4 to 5 s before the first fault, which is not traced.
+
+An earlier try shared the machine with many compilers. Its ledger lost its leader again and again, and we stopped it at 1.66 million deposits after 18 minutes.
+
 ## Our mistakes
 
 - The first cluster took 376 core-hours, the second 231, and two small ones 48. Starting each large one took 60.
