@@ -1,11 +1,13 @@
 """The scripts of tests/bugs. One in open.txt must fail for the reason given there. Any other must hold."""
 
 import functools
+import os
 import pathlib
 import re
 
 import builds
 from job import Job, Kind, Verdict
+from schedule import HEAVY_CORES
 
 SCRIPTS = pathlib.Path("tests/bugs")
 NOT_BUGS = {"run", "promises"}
@@ -44,6 +46,8 @@ def mismatches() -> list[str]:
 
 def judge(reason: str | None, is_heavy: bool, status: int, output: str) -> Verdict:
     last_line = (output.strip().splitlines() or [""])[-1]
+    if is_heavy and status == MACHINE_IS_UNFIT and len(os.sched_getaffinity(0)) < HEAVY_CORES:
+        return Verdict(True, f"not shown on this machine: {last_line}")
     if reason is None:
         return Verdict(status == HOLDS, last_line if status == HOLDS else f"exited with {status}")
     # Whether a given load is too much depends on the machine.
