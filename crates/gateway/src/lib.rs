@@ -8,6 +8,7 @@
 extern crate quietmeter_confine as parking_lot;
 
 mod call;
+mod cause;
 mod current;
 mod exchange;
 mod front;

@@ -12,20 +12,13 @@ use crate::rows::FirstLink;
 
 /// Resolves when [`Event::Overdue`](super::finality::Event::Overdue) is to settle an answer at one price. An open
 /// call holds up its wallet's repeat, and one that `is_a_feed` may have no end. A part of any other is of little use.
-pub fn overdue(
-    row: Option<FirstLink>,
-    payment: &Payment,
-    is_a_feed: bool,
-) -> impl Future<Output = ()> + use<> {
+pub fn overdue(payment: &Payment, is_a_feed: bool) -> impl Future<Output = ()> + use<> {
     let has_a_price = payment.floor().is_some() && payment.finality().has_a_price();
     async move {
         if !has_a_price {
             return pending().await;
         }
-        tokio::select! {
-            () = tokio::time::sleep(if is_a_feed { STALL_TIME } else { DOWNLOAD_TIME }) => {}
-            Some(()) = desertion(&row) => {}
-        }
+        tokio::time::sleep(if is_a_feed { STALL_TIME } else { DOWNLOAD_TIME }).await
     }
 }
 

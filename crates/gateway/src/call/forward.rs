@@ -25,6 +25,7 @@ use super::pump::Metered;
 use super::scatter;
 use super::settle::Payment;
 use super::spill::Spill;
+use crate::cause::{Cause, Progress};
 use crate::exchange::{Caller, Ending, JSON, Refusal, ReplyHead, Trailers, WHOLE_ANSWER};
 use crate::http::{Fault, Header, header};
 use crate::load::holder::Holder;
@@ -347,7 +348,8 @@ impl<C: Caller> Forward<'_, C> {
             }
         }
         let until = self.caller_has_left();
-        if on_hang_up == HangUp::Cancel || until < tokio::time::Instant::now() {
+        let is_cancelled = on_hang_up == HangUp::Cancel || self.left_by() != Cause::Caller;
+        if is_cancelled || until < tokio::time::Instant::now() {
             return Err(Stop::HungUp);
         }
         Box::pin(timeout_at(until, work)).await.unwrap_or(Err(Stop::HungUp))
@@ -358,10 +360,21 @@ impl<C: Caller> Forward<'_, C> {
         *self.reads_on_until.get_or_insert_with(until)
     }
 
+    /// Why there is no caller any more.
+    pub(super) fn left_by(&self) -> Cause {
+        self.row.as_ref().and_then(FirstLink::closed_by).unwrap_or(Cause::Caller)
+    }
+
+    /// Of a reply at one `price`, of which the call has `passed` so many bytes on.
+    pub(super) fn progress(&self, price: Charge, passed: usize, length: Option<u64>) -> Progress {
+        let sent = self.row.as_ref().map_or(passed as u64, FirstLink::reach);
+        Progress::Priced { price, sent, length }
+    }
+
     /// Settles a call that stopped before the caller was sent anything.
     pub(super) async fn stopped(&mut self, stop: Stop, mut payment: Payment<'_>) {
         let Stop::Backend(fault) = stop else {
-            payment.note(Event::Stopped);
+            payment.note(Event::Stopped(self.left_by()));
             return;
         };
         let refusal =
@@ -390,8 +403,10 @@ impl<C: Caller> Forward<'_, C> {
         mut payment: Payment<'_>,
         charge: Charge,
     ) {
+        let (tariff, length) = (payment.tariff, Some(body.len() as u64));
+        let unsent = |it: &Self| it.left_by().cost(&tariff, it.progress(charge, 0, length));
         if self.reads_on_until.is_some() {
-            return self.conclude(&mut payment, charge, false).await;
+            return self.conclude(&mut payment, unsent(self), false).await;
         }
         headers.extend(charge.is_estimate().then_some(header(CHARGE_HEADER, ESTIMATED)));
         let tokens = charge.tokens.counted().map(|it| it.to_string().into_bytes());
@@ -406,10 +421,10 @@ impl<C: Caller> Forward<'_, C> {
         }
         self.caller.begin(ReplyHead { status, headers, ticket: None }, Ending::Ticket);
         payment.note(Event::Answering(Some(charge)));
-        let overdue = overdue(self.row.clone(), &payment, false);
+        let overdue = overdue(&payment, false);
         let is_sent = payment.unless_overdue(overdue, self.caller.send(body)).await.is_ok();
         (!is_sent).then(|| self.caller_has_left());
-        self.conclude(&mut payment, charge, is_sent).await;
+        self.conclude(&mut payment, if is_sent { charge } else { unsent(self) }, is_sent).await;
         if is_sent {
             self.caller
                 .end(&[], Trailers { ticket: payment.ticket().await, is_estimate: false })

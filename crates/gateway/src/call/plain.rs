@@ -11,6 +11,7 @@ use super::finality::Event;
 use super::forward::{Expected, Forward, Stop, counted, length_header};
 use super::settle::Payment;
 use super::stream::is_labelled_events;
+use crate::cause::{Cause, Progress};
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
 use crate::limits;
@@ -194,7 +195,7 @@ impl<C: Caller> Forward<'_, C> {
         let (mut spill, mut memory) = (self.spill_for(&payment), self.holder.memory());
         let (mut last_byte, mut bytes) = (None, held.len());
         payment.note(Event::Answering(shape.known));
-        let mut overdue = Box::pin(overdue(self.row.clone(), &payment, shape.is_events));
+        let mut overdue = Box::pin(overdue(&payment, shape.is_events));
         let stop = loop {
             last_byte = held.last().copied().or(last_byte);
             memory.set(counted(held.capacity() + spill.memory(), &answer));
@@ -247,13 +248,22 @@ impl<C: Caller> Forward<'_, C> {
             false => Some(None),
         };
         self.kept.put(answer);
-        let charge = match stop {
-            _ if is_whole && let Some(trailer) = trailer => meter.ended(trailer.as_deref()),
-            _ if is_whole => meter.broken(),
-            Some(Stop::HungUp) => meter.stopped(),
-            _ if spill.is_callers_fault() => meter.stopped(),
-            _ if shape.is_json || shape.is_short || shape.known.is_some() => tariff.failed(),
-            _ => meter.broken(),
+        let cause = match stop {
+            Some(Stop::HungUp) => self.left_by(),
+            _ if is_whole => self.left_by(),
+            _ if spill.is_callers_fault() => Cause::Caller,
+            _ => Cause::Backend,
+        };
+        let charge = match trailer {
+            Some(trailer) if is_whole && cause == Cause::Caller => meter.ended(trailer.as_deref()),
+            None if cause == Cause::Caller => meter.broken(),
+            _ if shape.is_json || shape.is_short || shape.known.is_some() => {
+                cause.cost(&tariff, self.progress(meter.stopped(), bytes, shape.length))
+            }
+            _ => cause.cost(
+                &tariff,
+                Progress::Counted { stopped: meter.stopped(), broken: meter.broken() },
+            ),
         };
         if !is_whole || self.reads_on_until.is_some() {
             return self.conclude(&mut payment, charge, false).await;

@@ -7,6 +7,7 @@ use quietmeter_protocol::api::Code;
 use super::finality::{Event, Failure};
 use super::forward::{Forward, Stop, Unsent};
 use super::settle::Payment;
+use crate::cause::Cause;
 use crate::exchange::{Caller, JSON, Refusal};
 use crate::http::{BackendHead, Fault};
 use crate::limits;
@@ -94,9 +95,10 @@ impl<C: Caller> Forward<'_, C> {
             let cause = match &miss {
                 Miss::Unsent(left @ (Unsent::Left | Unsent::Stopped(Stop::HungUp))) => {
                     matches!(left, Unsent::Stopped(_)).then(|| parts.abandoned(&part));
-                    return match parts.charge(&tariff) {
+                    let cause = self.left_by();
+                    return match parts.charge(&tariff).filter(|_| cause == Cause::Caller) {
                         Some(charge) => self.conclude(&mut payment, charge, false).await,
-                        None => _ = payment.note(Event::Stopped),
+                        None => _ = payment.note(Event::Stopped(cause)),
                     };
                 }
                 Miss::Unsent(Unsent::Unreachable) if is_a_filters => {

@@ -702,7 +702,8 @@ impl Session {
     ) -> Result<impl Future<Output = ()>, Part> {
         let (session, turn, tap) = (self, tap.turn, Arc::new(tap));
         let taken = match wish {
-            Wish::Stop => (entry.change(Row::close), None).1,
+            Wish::Stop if entry.change(|row| row.stop(turn)) => None,
+            Wish::Stop => return Err(Part::Running { is_due: false }),
             _ => match entry.change(|row| row.ask(turn, offset, wish == Wish::Await, now())) {
                 taken @ Part::Taken { .. } => Some((
                     taken,

@@ -16,6 +16,7 @@ use super::deed::Head;
 use super::row::{Handover, Row};
 use super::table::{Entry, now};
 use super::waybills::{Leg, Word};
+use crate::cause::Cause;
 use crate::exchange::{Caller, Ending, Outlet, ReplyHead, Trailers};
 use crate::http::Fault;
 use crate::limits::{HANDOVER_TIME, SEALED_PIECE_BYTES, TIDYING_PERIOD};
@@ -96,6 +97,15 @@ impl FirstLink {
         self.entry.until(|row| row.has_no_reader().then_some(()))
     }
 
+    pub fn closed_by(&self) -> Option<Cause> {
+        self.entry.look(Row::closed_by)
+    }
+
+    /// See [`Row::reach`].
+    pub fn reach(&self) -> u64 {
+        self.entry.look(Row::reach)
+    }
+
     /// See [`Row::is_deserted`].
     pub fn is_deserted(&self) -> bool {
         self.entry.look(Row::is_deserted)
@@ -135,7 +145,7 @@ impl FirstLink {
             tokio::select! {
                 biased;
                 room = has_room => room?,
-                () = holder.must_stop() => return Err((entry.change(Row::close), Fault::NoRoom).1),
+                () = holder.must_stop() => return Err((entry.change(|row| row.close(Cause::Gateway)), Fault::NoRoom).1),
             }
         }
         Ok(())
@@ -258,7 +268,7 @@ impl<C: Caller> Caller for Resumable<'_, C> {
     }
 
     fn break_off(&mut self) {
-        self.first.iter().for_each(|first| first.entry.change(Row::close));
+        self.first.iter().for_each(|first| first.entry.change(|row| row.close(Cause::Gateway)));
         self.caller.break_off();
     }
 

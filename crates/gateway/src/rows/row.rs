@@ -15,6 +15,7 @@ use super::packed::{Lying, Packed, Place};
 use super::tail::Tail;
 use super::waybills::Word;
 use super::wiped::Wiped;
+use crate::cause::Cause;
 use crate::exchange::Trailers;
 use crate::http::Header;
 use crate::limits::{
@@ -145,8 +146,8 @@ pub struct Row {
     pub stored: Stored,
     /// With its time.
     end: Option<(End, Instant)>,
-    /// Nobody will get any more of it, so its call must stop.
-    is_closed: bool,
+    /// Why nobody will get any more of it, so that its call must stop.
+    closed_by: Option<Cause>,
     /// Once the call is settled: its ticket, unless the store was out of reach.
     pub ticket: Option<Option<Box<RefundTicket>>>,
 }
@@ -154,7 +155,7 @@ pub struct Row {
 impl Row {
     /// For the request with this turn, whose call is about to run.
     pub fn new(turn: u32, is_paid: bool) -> Self {
-        let (asked, head, head_bytes, is_events, tail, sent, end, is_closed, ticket) =
+        let (asked, head, head_bytes, is_events, tail, sent, end, closed_by, ticket) =
             Default::default();
         let link = Link::Held(turn);
         Self {
@@ -182,7 +183,7 @@ impl Row {
             has_charged_bytes: false,
             is_provisional: false,
             end,
-            is_closed,
+            closed_by,
             ticket,
         }
     }
@@ -215,7 +216,7 @@ impl Row {
 
     /// Whether it is paid for, or may yet be, and its caller may lack it.
     pub fn is_worth_parking(&self) -> bool {
-        self.is_paid && !self.is_closed && !self.has_arrived()
+        self.is_paid && !self.is_closed() && !self.has_arrived()
     }
 
     /// Whether it has just come to need a disk.
@@ -257,7 +258,7 @@ impl Row {
     pub fn lacks(&self, turn: u32, offset: u64) -> bool {
         let kept = self.tail.kept();
         let is_lacking = offset < kept.start || (self.is_provisional && offset >= kept.end);
-        is_lacking && turn > self.turn && self.stored == Stored::Parked && !self.is_closed
+        is_lacking && turn > self.turn && self.stored == Stored::Parked && !self.is_closed()
     }
 
     /// Whether a gateway that stops should offer it to another now. Its report has had time to come.
@@ -297,7 +298,7 @@ impl Row {
     pub fn piece_at(&self, offset: u64) -> Option<Vec<u8>> {
         let kept = self.tail.kept();
         let read = || self.tail.read(offset, RESUMED_PIECE_BYTES);
-        (!self.is_closed && self.packed.is_none() && offset >= kept.start)
+        (!self.is_closed() && self.packed.is_none() && offset >= kept.start)
             .then(|| if offset < kept.end { read() } else { Vec::new() })
     }
 
@@ -326,7 +327,7 @@ impl Row {
     /// Compresses it, if it is short, settled and delivered, and nobody has looked for it.
     pub fn pack(&mut self) {
         if self.is_delivered()
-            && !(self.is_sought || self.is_closed)
+            && !(self.is_sought || self.is_closed())
             && self.tail.memory() <= PACKED_TAIL_BYTES
             && let Some((end @ End::Whole(_), _)) = &mut self.end
             && let Some(ticket) = self.ticket.take()
@@ -391,16 +392,25 @@ impl Row {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.is_closed
+        self.closed_by.is_some()
+    }
+
+    pub fn closed_by(&self) -> Option<Cause> {
+        self.closed_by
+    }
+
+    /// How much of the body has been given to a link, or still can be.
+    pub fn reach(&self) -> u64 {
+        if self.is_closed() { self.sent } else { self.tail.kept().end }
     }
 
     pub fn has_no_reader(&self) -> bool {
-        self.is_closed || self.goes_at().is_some()
+        self.is_closed() || self.goes_at().is_some()
     }
 
     /// Whether the answer still goes to the request with this turn.
     pub fn is_held_by(&self, turn: u32) -> bool {
-        self.link == Link::Held(turn) && !self.is_closed
+        self.link == Link::Held(turn) && !self.is_closed()
     }
 
     /// When it goes unless somebody takes it, if nobody has it.
@@ -442,7 +452,7 @@ impl Row {
 
     fn push_by(&mut self, push: impl FnOnce(&mut Tail), allowance: usize) {
         assert!(self.head.is_some() && self.end.is_none(), "a body lies between a head and an end");
-        if !self.is_closed {
+        if !self.is_closed() {
             push(&mut self.tail);
         }
         if matches!(self.link, Link::Held(_)) {
@@ -487,7 +497,9 @@ impl Row {
     pub fn holds_up_a_drain(&self, now: Instant) -> bool {
         let wait = if self.is_delivered() { LAST_RESUMES_TIME } else { RESUME_TIME };
         let is_quiet = self.goes_at().is_some_and(|at| at + wait <= now + RESUME_TIME);
-        self.is_paid && !self.is_closed && (!is_quiet || self.is_cut_off() || self.awaits_a_disk())
+        self.is_paid
+            && !self.is_closed()
+            && (!is_quiet || self.is_cut_off() || self.awaits_a_disk())
     }
 
     /// Takes in what is heard of the link with this turn. Words can be repeated, and overtake each other.
@@ -523,9 +535,9 @@ impl Row {
 
     /// Gives its call up for nothing, unless that is settled.
     pub fn waive(&mut self) {
-        if self.is_paid && self.end.is_none() && self.ticket.is_none() && !self.is_closed {
+        if self.is_paid && self.end.is_none() && self.ticket.is_none() && !self.is_closed() {
             self.is_waived = true;
-            self.close();
+            self.close(Cause::Gateway);
         }
     }
 
@@ -534,10 +546,12 @@ impl Row {
     pub fn overtime(&self, now: Instant, [used, doubted, room]: [usize; 3]) -> Option<Instant> {
         let Link::Lost { latest, .. } = self.link else { return None };
         let is_worth_it = match self.is_in_doubt() {
+            // Its going would be the gateway's own fault. New calls are refused for the room instead (A7).
+            true if !self.is_delivered() => true,
             true => used < room || doubted < room / DOUBTED_ROOM_SHARE,
             false => self.fits_spare([used, doubted, room]) && self.place().is_none(),
         };
-        (self.is_paid && !self.is_closed && is_worth_it && now < latest)
+        (self.is_paid && !self.is_closed() && is_worth_it && now < latest)
             .then(|| latest.min(now + RESUME_TIME))
     }
 
@@ -559,13 +573,20 @@ impl Row {
         self.tail.forget_its_form();
         self.renew(now);
         if self.head.is_none() {
-            self.close();
+            self.close(Cause::Gateway);
         }
     }
 
-    pub fn close(&mut self) {
-        self.is_closed = true;
+    /// The first cause counts.
+    pub fn close(&mut self, cause: Cause) {
+        self.closed_by.get_or_insert(cause);
         self.tail.trim(0, u64::MAX);
+    }
+
+    /// Closes it for a stop with this turn. False if a later request has overtaken that, and so wants the answer (A3).
+    pub fn stop(&mut self, turn: u32) -> bool {
+        (turn >= self.turn).then(|| self.close(Cause::Caller));
+        self.is_closed()
     }
 
     /// The request with this turn has lost its connection or ended. The row waits for `patience`.
@@ -600,7 +621,7 @@ impl Row {
         }
         // A copy that was parked before its settlement lacks the lines that came with its ticket.
         let is_past_a_copy = offset > kept.end && matches!(self.ticket, Some(None));
-        if self.is_closed
+        if self.is_closed()
             || (is_newest && (offset < kept.start || is_broken_there || is_past_a_copy))
         {
             return Part::Gone;
@@ -813,6 +834,14 @@ mod tests {
         assert!(!copy.lacks(2, 10));
         copy.is_provisional = true;
         assert_eq!([1, 2, 9, 10, 11].map(|at| copy.lacks(2, at)), [true, false, false, true, true]);
+    }
+
+    #[test]
+    fn a_stop_that_a_later_request_has_overtaken_stops_nothing() {
+        let mut row = begun();
+        row.ask(7, 0, false, Instant::now());
+        assert!(!row.stop(6) && row.is_held_by(7));
+        assert!(row.stop(8) && row.stop(6) && row.closed_by() == Some(Cause::Caller));
     }
 
     #[test]

@@ -12,9 +12,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quietmeter_protocol::Token;
 
-use super::row::{Part, Row, Stored};
+use super::deed::Deed;
+use super::row::{Extent, Part, Row, Stored};
 use super::shortcut::Tap;
 use super::waybills::{Leg, Name, Word};
+use super::wiped::Wiped;
+use crate::cause::Cause;
 use crate::limits::{
     CRAMPED_TAIL_BYTES, FREE_ROWS_SHARE, FREE_TAIL_BYTES, HANDOVER_TIME, ROW_SHARDS,
     SENT_BYTES_SHARE, TAIL_BYTES,
@@ -119,7 +122,7 @@ impl Table {
         let (name, entry) = (Name::of(token), self.entry(token, Row::new(turn, is_paid)));
         let entries = &mut self.shard(name).lock().entries;
         let stays = |row: &mut Row| {
-            (row.turn < turn).then(|| row.close());
+            (row.turn < turn).then(|| row.close(Cause::Caller));
             !row.is_closed()
         };
         if entries.get(&name).is_some_and(|earlier| earlier.change(stays)) {
@@ -149,7 +152,9 @@ impl Table {
         let (at, entry) = (row.goes_at().expect("it has no link"), self.entry(token, row));
         let name = entry.name();
         let Shard { entries, reviews, .. } = &mut *self.shard(name).lock();
-        let stays = |row: &mut Row| (supersedes(row).then(|| row.close()), !row.is_closed()).1;
+        let stays = |row: &mut Row| {
+            (supersedes(row).then(|| row.close(Cause::Gateway)), !row.is_closed()).1
+        };
         if let Some(earlier) = entries.get(&name).filter(|it| it.change(stays)) {
             return earlier.clone();
         }
@@ -259,7 +264,7 @@ impl Table {
                 match goes_at {
                     Some(at) if at > then => later.push(Reverse((at, name))),
                     Some(_) => {
-                        entry.change_locked(&mut shared, Row::close);
+                        entry.change_locked(&mut shared, |row| row.close(Cause::Caller));
                         drop(shared);
                         gone.extend(entries.remove(&name));
                     }
@@ -339,7 +344,7 @@ impl Table {
                 let shared = &mut *entry.shared.lock();
                 let stays =
                     shared.row.is_paid != is_paid || entry.counted(&mut shared.row, &mut stays);
-                (!stays).then(|| entry.change_locked(shared, Row::close));
+                (!stays).then(|| entry.change_locked(shared, |row| row.close(Cause::Gateway)));
                 stays
             });
         }
@@ -348,7 +353,7 @@ impl Table {
     /// Closes the rows that have no link, but for those that are about to be parked.
     pub fn close_lost(&self) {
         let is_lost = |row: &Row| row.has_no_reader() && !row.awaits_a_disk();
-        self.each(|entry| entry.change(|row| _ = is_lost(row).then(|| row.close())));
+        self.each(|entry| entry.change(|row| _ = is_lost(row).then(|| row.close(Cause::Gateway))));
     }
 
     /// As [`Row::waive`].
@@ -474,11 +479,16 @@ impl Entry {
         self.counted(&mut shared.row, change)
     }
 
+    /// As [`Row::copy`].
+    pub async fn copy(&self, extent: Extent) -> Option<(Deed, Wiped)> {
+        self.change(|row| row.copy(extent))
+    }
+
     /// Closes the row if it has no link. Returns whether it is closed, for whatever reason.
     pub fn close_if_lost(&self) -> bool {
         let mut shared = self.shared.lock();
         if shared.row.goes_at().is_some() {
-            self.change_locked(&mut shared, Row::close);
+            self.change_locked(&mut shared, |row| row.close(Cause::Caller));
         }
         shared.row.is_closed()
     }
@@ -762,11 +772,11 @@ mod tests {
     }
 
     #[test]
-    fn paid_rows_stay_for_ten_minutes_as_room_allows_and_delivered_ones_give_way_first() {
+    fn paid_rows_stay_for_ten_minutes_and_only_delivered_ones_give_way() {
         for (room, stay) in [
             (1 << 20, [true, true, true, false]),
             (40_000, [true, true, false, false]),
-            (0, [false; 4]),
+            (0, [true, true, false, false]),
         ] {
             let table = Table::new();
             // A running call, an unsent answer, a delivered one, and a free one.
@@ -836,10 +846,11 @@ mod tests {
     }
 
     #[test]
-    fn with_no_room_a_row_goes_half_a_minute_after_its_caller_has_left_and_gives_all_its_memory_back()
+    fn with_no_room_a_delivered_row_goes_half_a_minute_after_its_caller_has_left_and_gives_all_its_memory_back()
      {
         let (table, second) = (Table::new(), Duration::from_secs(1));
         let (rows, before) = ([0, 1, 2].map(|number| row(&table, number, 999, 0)), now());
+        rows.iter().for_each(|it| it.write(|row| row.end(Some(Trailers::default()), now())));
         rows.iter().for_each(|it| it.write(|row| row.hear(1, Word::Left)));
         table.fit(0, usize::MAX);
         rows[..2].iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
@@ -850,7 +861,8 @@ mod tests {
         assert!(
             !can_resume(&rows[0], 2, 0) && can_resume(&rows[1], 3, 0) && can_resume(&rows[2], 3, 0)
         );
-        rows.iter().for_each(|it| it.write(|row| row.hear(3, Word::Left)));
+        rows.iter()
+            .for_each(|it| it.write(|row| _ = (row.has_sent_all(3), row.hear(3, Word::Left))));
         rows.into_iter().for_each(|it| table.leave(&it, 3, RESUME_TIME));
         table.expire(now() + RESUME_TIME);
         assert!(!table.has_answers() && table.memory() == 0);

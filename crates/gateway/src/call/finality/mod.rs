@@ -11,6 +11,8 @@ mod model;
 use quietmeter_meter::{Charge, Tariff};
 use quietmeter_store_client::Urgency;
 
+use crate::cause::{Cause, Progress};
+
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Finality {
     stage: Stage,
@@ -40,8 +42,8 @@ pub enum Event {
     Answering(Option<Charge>),
     /// There will be no answer, and the caller is told so with its ticket.
     Failed(Failure),
-    /// The caller has stopped the call, or was away for too long, before the backend had answered.
-    Stopped,
+    /// The call has been given up before any of an answer had left, and nobody is there to be told.
+    Stopped(Cause),
     /// The ticket has to go before the answer, or is the answer.
     Prepaid(Charge),
     /// All that there will be of the answer has been sent, and is worth this.
@@ -123,9 +125,12 @@ impl Finality {
             (Claimed | Sending, Event::Sent) => (Sent, Step::Wait),
             (Claimed | Sending | Sent, Event::Answering(price)) => (Answering(price), Step::Wait),
 
-            (Claimed, Event::Stopped) => (Settled, settle(tariff.unrun(), Unhurried)),
-            (Sending, Event::Stopped) => (Settled, settle(tariff.failed(), Unhurried)),
-            (Sent, Event::Stopped) => (Settled, settle(tariff.abandoned(), Unhurried)),
+            (Claimed, Event::Stopped(_)) => (Settled, settle(tariff.unrun(), Unhurried)),
+            (Sending, Event::Stopped(_)) => (Settled, settle(tariff.failed(), Unhurried)),
+            (Sent, Event::Stopped(cause)) => {
+                let unsent = Progress::Priced { price: tariff.abandoned(), sent: 0, length: None };
+                (Settled, settle(cause.cost(tariff, unsent), Unhurried))
+            }
             (Answering(Some(price)), Event::Overdue) => (Settled, settle(price, Now)),
             (_, Event::Failed(failure)) => (Settled, settle(failure.charge(tariff), Now)),
             (_, Event::Prepaid(charge)) => (Settled, settle(charge, Now)),

@@ -1,22 +1,17 @@
 //! Every order of a call's events, on the production rules. The promises are restated here from the events alone.
 
-use quietmeter_meter::{Basis, PriceTable};
+use quietmeter_meter::Basis;
 use quietmeter_protocol::Money;
 
 use super::Event::*;
 use super::*;
+use crate::cause::tests::tariff;
 
 const DEPTH: usize = 6;
 type Rules = fn(&mut Finality, &Tariff, Event) -> Step;
 
-fn tariff() -> Tariff {
-    let prices =
-        "base_fee = \"$0.01\"\n[[routes]]\npath = \"/job\"\napi = \"per-call\"\nprice = \"$2\"\n";
-    PriceTable::from_toml(prices).unwrap().quote("POST", "/job", b"{}").unwrap().tariff
-}
-
 /// Each charge differs from every other, so a settlement shows where it came from.
-fn events() -> [Event; 16] {
+fn events() -> [Event; 18] {
     let [price, prepaid, ended, reported] =
         [11, 12, 13, 14].map(|it| Charge::new(Money::from_nanos(it).unwrap(), Basis::Fixed));
     [
@@ -27,7 +22,9 @@ fn events() -> [Event; 16] {
         Failed(Failure::Undelivered),
         Failed(Failure::Misconfigured),
         Failed(Failure::Backend),
-        Stopped,
+        Stopped(Cause::Caller),
+        Stopped(Cause::Backend),
+        Stopped(Cause::Gateway),
         Prepaid(prepaid),
         Ended(ended),
         Reported(reported),
@@ -60,9 +57,12 @@ fn promised(tariff: &Tariff, events: &[Event]) -> Step {
     let progress = before.iter().rfind(|it| matches!(it, Sending | Sent));
     match (*last, answer, progress) {
         (Ended(_), ..) => Step::HandOver,
-        (Stopped, None, None) => settle(tariff.unrun(), Urgency::Unhurried),
-        (Stopped, None, Some(Sending)) => settle(tariff.failed(), Urgency::Unhurried),
-        (Stopped, None, Some(_)) => settle(tariff.abandoned(), Urgency::Unhurried),
+        (Stopped(_), None, None) => settle(tariff.unrun(), Urgency::Unhurried),
+        // A caller pays for what it never got only if it caused that.
+        (Stopped(Cause::Caller), None, Some(Sent)) => {
+            settle(tariff.abandoned(), Urgency::Unhurried)
+        }
+        (Stopped(_), None, Some(_)) => settle(tariff.failed(), Urgency::Unhurried),
         (Failed(Failure::Backend), ..) => settle(tariff.failed(), Urgency::Now),
         (Failed(Failure::Undelivered), ..) => settle(tariff.undelivered(), Urgency::Now),
         (Failed(Failure::Misconfigured), ..) => settle(tariff.misconfigured(), Urgency::Now),
@@ -92,8 +92,8 @@ fn search(
         };
         let holds = step == promised(tariff, before)
             && match step {
-                Step::Settle(..) => call.is_settled() && steps(call, &events()) == [Step::Wait; 16],
-                _ => steps(call, &[events()[9], Unheard, Parked])
+                Step::Settle(..) => call.is_settled() && steps(call, &events()) == [Step::Wait; 18],
+                _ => steps(call, &[events()[11], Unheard, Parked])
                     .iter()
                     .any(|it| matches!(it, Step::Settle(..))),
             };
@@ -116,7 +116,12 @@ fn in_every_order_a_call_is_settled_once_and_an_answer_only_when_it_is_safe() {
 
 #[test]
 fn the_search_catches_planted_mistakes() {
-    let mistakes: [Rules; 5] = [
+    let mistakes: [Rules; 6] = [
+        // Every closing passes for the caller's leaving.
+        |call, tariff, event| match event {
+            Stopped(_) => call.step(tariff, Stopped(Cause::Caller)),
+            event => call.step(tariff, event),
+        },
         // Silence passes for a hand-over.
         |call, tariff, event| call.step(tariff, if event == Unheard { HandedOver } else { event }),
         // The charge waits for an acknowledgement.

@@ -71,7 +71,7 @@ impl Parking {
             let part = entry.look(|row| row.parked_part(&extent));
             let bytes = ((part.end - part.start) as usize + LEAST_RECORD_BYTES).min(self.room);
             let _counted = self.copies.acquire_many(bytes as u32).await;
-            let ((deed, body), token) = (entry.change(|row| row.copy(extent))?, entry.token);
+            let ((deed, body), token) = (entry.copy(extent).await?, entry.token);
             entry.pack_if_crowded();
             let record = spawn_blocking(move || record::seal(token, &deed, &body)).await.ok()?;
             let record = Bytes::from(record);
