@@ -223,6 +223,11 @@ impl<S: Source> Budget<S> {
         (self.limit() + self.lent.load(Relaxed)).saturating_sub(self.memory.used.load(Relaxed))
     }
 
+    /// Whether somebody is waiting for memory, or soon will be.
+    pub fn is_short(&self) -> bool {
+        !self.waiters.is_empty() || self.memory.used.load(Relaxed) > self.memory.high()
+    }
+
     /// Whether a new caller would be turned away now.
     pub fn is_exhausted(&self) -> bool {
         self.is_full() && self.is_hopeless.load(Relaxed)
@@ -367,7 +372,8 @@ impl<S: Source> Evictor<'_, S> {
 
     fn among_paid(&self, mut lacking: usize) {
         const PAID: [Standing; 2] = [Standing::Delivering, Standing::Running];
-        let hoards = |it: &Account<S>| it.is_large() && PAID.contains(&it.standing());
+        let hoards =
+            |it: &Account<S>| it.is_large() && !it.is_spared() && PAID.contains(&it.standing());
         // Past the ceiling any reply that waits for its caller will do, and those that are due go first.
         let memory = &self.budget.memory;
         let mut peril = memory

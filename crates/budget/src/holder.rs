@@ -75,6 +75,8 @@ pub(crate) struct Account<S> {
     streams: AtomicUsize,
     /// It has carried some, which may be many strangers'.
     is_shared: AtomicBool,
+    /// Its call is not asked to stop.
+    is_spared: AtomicBool,
     task: AtomicWaker,
 }
 
@@ -89,6 +91,10 @@ impl<S> Account<S> {
 
     pub fn is_shared(&self) -> bool {
         self.is_shared.load(Relaxed)
+    }
+
+    pub fn is_spared(&self) -> bool {
+        self.is_spared.load(Relaxed)
     }
 
     pub fn is_large(&self) -> bool {
@@ -179,6 +185,19 @@ pub struct Paying<S: Source>(Holder<S>);
 /// Marks a reply as one that waits for its caller, until this is dropped.
 pub struct Stall<'a, S: Source>(&'a Holder<S>);
 
+/// Lets a call be asked to stop though it is [spared](Holder::spare), until this is dropped.
+pub struct Yielding<'a, S: Source> {
+    holder: &'a Holder<S>,
+    was_spared: bool,
+}
+
+impl<S: Source> Drop for Yielding<'_, S> {
+    fn drop(&mut self) {
+        self.holder.spare(self.was_spared);
+        self.was_spared.then(|| self.holder.has_let_go());
+    }
+}
+
 impl<S: Source> Stall<'_, S> {
     /// The caller has taken some more.
     pub fn moved(&self) {
@@ -212,6 +231,7 @@ impl<S: Source> Holder<S> {
             paying_streams: 0.into(),
             streams: 0.into(),
             is_shared: false.into(),
+            is_spared: false.into(),
             task: AtomicWaker::new(),
         });
         let key = budget.accounts.lock().insert(account.clone());
@@ -382,6 +402,27 @@ impl<S: Source> Holder<S> {
         poll_fn(|cx| self.poll_standing(cx, Standing::Stopping)).await
     }
 
+    /// A call that is spared is never asked that. It must make room by itself once [memory is short](Budget::is_short).
+    pub fn spare(&self, is_spared: bool) {
+        self.0.account.is_spared.store(is_spared, Relaxed);
+    }
+
+    /// For a wait in which such a call has found no other way.
+    pub fn may_give_way(&self) -> Yielding<'_, S> {
+        Yielding { holder: self, was_spared: self.0.account.is_spared.swap(false, Relaxed) }
+    }
+
+    /// See [`Budget::is_short`].
+    pub fn is_memory_short(&self) -> bool {
+        self.0.budget.is_short()
+    }
+
+    /// Whether its request has won its claim, and not ended.
+    pub fn has_paid(&self) -> bool {
+        use Standing::{Delivering, Running, Stopping};
+        matches!(self.0.account.standing(), Running | Stopping | Delivering)
+    }
+
     /// A running call has dropped what it was holding, so it need not stop after all.
     pub fn has_let_go(&self) {
         if self.0.account.standing() == Standing::Stopping {
@@ -456,6 +497,11 @@ impl<S: Source> Memory<S> {
         &self.holder
     }
 
+    /// How many are counted.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Counts bytes that are held already, or gives some back.
     pub fn set(&mut self, bytes: usize) {
         let Entry { budget, account, .. } = &*self.holder.0;
@@ -470,9 +516,13 @@ impl<S: Source> Memory<S> {
 
     /// Waits for room to hold `bytes` in all. False if none came within 20 s.
     pub async fn grow_to(&mut self, bytes: usize) -> bool {
+        self.grow_within(bytes, limits::MEMORY_WAIT).await
+    }
+
+    async fn grow_within(&mut self, bytes: usize, patience: Duration) -> bool {
         // Boxed, or a timer would count in the size of every task.
         let fits = self.fits(bytes, None)
-            || Box::pin(self.holder.held_up_by(self.until_fits(bytes))).await;
+            || Box::pin(self.holder.held_up_by(self.until_fits(bytes, patience))).await;
         if fits {
             self.set(bytes.max(self.bytes));
         }
@@ -517,7 +567,8 @@ impl<S: Source> Memory<S> {
         let growth = if buffer.capacity() < DOUBLING_BYTES { 2 } else { GROWTH };
         let size = (growth * buffer.capacity()).min(most).max(needed);
         // While the bytes move, both the old buffer and the new one are held.
-        let fits = self.grow_to(buffer.capacity() + size).await;
+        let patience = if self.holder.has_paid() { limits::PAID_WAIT } else { limits::MEMORY_WAIT };
+        let fits = self.grow_within(buffer.capacity() + size, patience).await;
         if fits {
             buffer.reserve_exact(size - buffer.len());
             self.set(size);
@@ -541,13 +592,13 @@ impl<S: Source> Memory<S> {
         bytes <= self.bytes || memory.used.load(Relaxed) + bytes - self.bytes <= ceiling()
     }
 
-    async fn until_fits(&self, bytes: usize) -> bool {
+    async fn until_fits(&self, bytes: usize, patience: Duration) -> bool {
         let Entry { budget, account, .. } = &*self.holder.0;
         let place = (account.may_pay.load(Relaxed) && self.would_be_large(bytes))
             .then(|| budget.waiters.join(self.holder.now()));
         let (since, mut pause) = (Instant::now(), Duration::from_millis(1));
         while !self.has_room_at(bytes, place.as_ref()) {
-            if since.elapsed() > limits::MEMORY_WAIT {
+            if since.elapsed() > patience {
                 return false;
             }
             // Each has done a part of its work, and none can end before one of them gets more.

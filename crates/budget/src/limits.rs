@@ -32,6 +32,8 @@ pub const RUSHING_CONNECTIONS: usize = 1024;
 /// The longest wait for memory, and the longest pause between looks.
 pub const MEMORY_WAIT: Duration = Duration::from_secs(20);
 pub const MEMORY_POLL: Duration = Duration::from_millis(32);
+/// The same for a buffer of a call that has been paid for, whose work would otherwise be thrown away.
+pub const PAID_WAIT: Duration = Duration::from_secs(600);
 /// The longest wait for other connections to close.
 pub const CONNECTION_WAIT: Duration = Duration::from_secs(10);
 /// How often the budget looks for room without being asked.

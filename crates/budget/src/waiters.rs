@@ -39,6 +39,10 @@ impl Waiters {
         Place { waiters: self, since: now, number }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.first.load(Relaxed) == NOBODY
+    }
+
     /// How much of what is `kept` the one at `place` must leave to others. That is none for the first,
     /// all for one who has no place, and between them it follows the time that each has waited.
     pub fn kept_from(&self, place: Option<&Place>, kept: usize, now: u64) -> usize {

@@ -134,7 +134,8 @@ pub async fn run(
     let page_key = page_key(&given.seeds[0]);
     let pools = upstream::Pools::new(config.backends, &given.seeds[0])?;
     let parking = rows::Parking::start(config.data_dir.as_deref(), memory);
-    let space = || config.data_dir.as_deref().and_then(|dir| scratch::Space::new(dir, memory));
+    let most = memory.saturating_mul(limits::SPILL_ROOM_FACTOR);
+    let space = || config.data_dir.as_deref().map(|dir| scratch::Space::new(dir, most));
     let rows =
         rows::Rows::new(credentials.clone(), config.peers, &given.seeds[0], parking, space());
     drop(given);

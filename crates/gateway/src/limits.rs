@@ -32,6 +32,8 @@ pub const MULTIPLEXING: quietmeter_mux::Settings = quietmeter_mux::Settings {
     silence: WRITE_TIME,
     gather: Duration::from_millis(1),
 };
+/// What a backend may send there of a reply that the gateway has yet to find room for.
+pub const OPENING_WINDOW: u32 = 32 << 10;
 /// Chunk sizes, their extensions and trailers, beyond eight bytes for each byte of content.
 pub const FRAMING_BYTES: usize = HEAD_BYTES;
 /// The headers of a backend's that a caller is given. Past so many lines, those of one name are joined.
@@ -102,6 +104,17 @@ pub const DOWNLOAD_TIME: Duration = Duration::from_secs(3600);
 /// A caller that takes no piece of a reply for so long stands still. So much more is then read on to the disk.
 pub const STANDSTILL_TIME: Duration = Duration::from_secs(5);
 pub const SPILL_BYTES: usize = 128 << 20;
+/// All spills take so many times the gateway's memory at most, and so do rows' files. So many whole replies are moved there at once.
+pub const SPILL_ROOM_FACTOR: usize = 4;
+pub const SPILLING_REPLIES: usize = 2;
+/// One is worth that from this size on.
+pub const LONG_BODY_BYTES: usize = 128 << 10;
+/// So many replies are read ahead at once.
+pub const SPILLING_BLOCKS: usize = 16;
+/// How often a disk that has taken no more is tried again.
+pub const SPILL_RETRY_TIME: Duration = Duration::from_secs(1);
+/// How often a backend's silent connection is probed. A machine that has restarted resets it then.
+pub const KEEPALIVE_PERIOD: Duration = Duration::from_secs(5);
 /// A backend's connection counts as dead if its close is not acknowledged in this time. That is looked for so often.
 pub const UNACKNOWLEDGED_TIME: Duration = Duration::from_secs(20);
 pub const ACKNOWLEDGEMENT_POLL: Duration = Duration::from_millis(10);
@@ -143,7 +156,10 @@ pub const CRAMPED_TAIL_BYTES: usize = 64 << 10;
 pub const ROWS_SIXTEENTHS: usize = 4;
 /// A delivered row with a tail up to this size may be packed, and is then counted as so much beside its bytes.
 pub const PACKED_TAIL_BYTES: usize = 48 << 10;
-pub const PACKED_ROW_BYTES: usize = 584;
+pub const PACKED_ROW_BYTES: usize = 604;
+/// So many blocks of one row are lowered before others get a turn. A call waits so long for that at most.
+pub const LOWERED_IN_A_ROW: usize = 32;
+pub const LOWERING_TIME: Duration = Duration::from_secs(10);
 /// How often rows are stowed, each time in a file of their own.
 pub const STOWING_PERIOD: Duration = Duration::from_millis(500);
 /// A resumed answer is read in such pieces,

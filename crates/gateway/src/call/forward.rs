@@ -2,14 +2,11 @@
 //!
 //! A model's stream goes on in [`super::stream`], and any other reply in [`super::plain`].
 
-use std::convert::Infallible;
-use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::task::Poll;
 use std::time::Instant;
 
-use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
+use futures_util::{FutureExt, TryFutureExt};
 use quietmeter_meter::dialect::mcp;
 use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls, socket};
 use quietmeter_protocol::RefundTicket;
@@ -24,11 +21,10 @@ use super::finality::{Event, Failure};
 use super::pump::Metered;
 use super::scatter;
 use super::settle::Payment;
-use super::spill::Spill;
 use crate::cause::{Cause, Progress};
 use crate::exchange::{Caller, Ending, JSON, Refusal, ReplyHead, Trailers, WHOLE_ANSWER};
 use crate::http::{Fault, Header, header};
-use crate::load::holder::Holder;
+use crate::load::holder::{Holder, Memory};
 use crate::rows::FirstLink;
 use crate::upstream::{BackendReply, Kept, Outgoing, Pool, Sent, Tried, Wanted};
 use crate::{Gateway, limits};
@@ -109,16 +105,6 @@ async fn keep_during<F: Future>(
 /// What a call is counted as while it holds so many bytes of `answer`, beyond what every call is.
 pub fn counted(bytes: usize, answer: &BackendReply) -> usize {
     bytes.saturating_sub(limits::UNCOUNTED_BYTES) + answer.decoder_bytes()
-}
-
-/// Counts what a backend sends while nobody reads it, as that comes. All that it may send is hundreds of times as
-/// much as a chat does, and a slow link would then fill the budget with nothing.
-fn count_unread(holder: &Holder, answer: &mut BackendReply) -> impl Future<Output = Infallible> {
-    let mut piled_up = None;
-    poll_fn(move |cx| {
-        piled_up.get_or_insert_with(|| holder.memory()).set(answer.watch_unread(cx));
-        Poll::Pending
-    })
 }
 
 /// Lets a caller see that it has all of a body, while the store has yet to settle the call.
@@ -212,8 +198,8 @@ impl<C: Caller> Forward<'_, C> {
                 Ok(sent) => sent,
                 Err(Unsent::Unreachable) if let Some(notice) = lost(pool, &request) => {
                     let headers = vec![JSON, header("x-should-retry", "false")];
-                    self.deliver(404, headers, notice.as_bytes(), payment, tariff.undelivered())
-                        .await;
+                    let body = (notice.into(), self.holder.memory());
+                    self.deliver(404, headers, body, payment, tariff.undelivered()).await;
                     return None;
                 }
                 Err(unsent) => break (drop(request), Err(unsent)).1,
@@ -331,14 +317,9 @@ impl<C: Caller> Forward<'_, C> {
         work: impl Future<Output = Result<T, Fault>>,
         on_hang_up: HangUp,
     ) -> Result<T, Stop> {
-        let holder = self.holder;
-        let mut work = pin!(async move {
-            tokio::select! {
-                biased;
-                () = holder.must_stop() => Err(Stop::Backend(Fault::NoRoom)),
-                done = work => done.map_err(Stop::Backend),
-            }
-        });
+        // It is not waiting for its caller any more, which is all that a call is ever asked to stop for.
+        self.holder.has_let_go();
+        let mut work = pin!(work.map_err(Stop::Backend));
         if self.reads_on_until.is_none() {
             tokio::select! {
                 biased;
@@ -360,9 +341,13 @@ impl<C: Caller> Forward<'_, C> {
         *self.reads_on_until.get_or_insert_with(until)
     }
 
-    /// Why there is no caller any more.
-    pub(super) fn left_by(&self) -> Cause {
-        self.row.as_ref().and_then(FirstLink::closed_by).unwrap_or(Cause::Caller)
+    /// Cancels a reply whose caller has gone, and says by whose fault it is cut short. A caller that leaves a dead
+    /// backend has not caused that.
+    pub(super) async fn cancel(&mut self, answer: BackendReply) -> Cause {
+        match self.left_by() {
+            Cause::Caller => Box::pin(answer.cancel()).await.unwrap_or(Cause::Caller),
+            cause => cause,
+        }
     }
 
     /// Of a reply at one `price`, of which the call has `passed` so many bytes on.
@@ -399,33 +384,47 @@ impl<C: Caller> Forward<'_, C> {
         &mut self,
         status: u16,
         mut headers: Vec<Header>,
-        body: &[u8],
+        (body, memory): (Vec<u8>, Memory),
         mut payment: Payment<'_>,
         charge: Charge,
     ) {
-        let (tariff, length) = (payment.tariff, Some(body.len() as u64));
-        let unsent = |it: &Self| it.left_by().cost(&tariff, it.progress(charge, 0, length));
+        let (tariff, length) = (payment.tariff, body.len() as u64);
+        let cost =
+            |it: &Self, cause: Cause| cause.cost(&tariff, it.progress(charge, 0, Some(length)));
         if self.reads_on_until.is_some() {
-            return self.conclude(&mut payment, unsent(self), false).await;
+            drop((body, memory));
+            return self.conclude(&mut payment, cost(self, self.left_by()), false).await;
         }
         headers.extend(charge.is_estimate().then_some(header(CHARGE_HEADER, ESTIMATED)));
         let tokens = charge.tokens.counted().map(|it| it.to_string().into_bytes());
         headers.extend(tokens.map(|tokens| (TOKENS_HEADER.into(), tokens.into())));
         headers.push(WHOLE_ANSWER);
         let trails = self.caller.takes_trailers() && !payment.is_free() && !body.is_empty();
-        headers.extend(trails.then(|| length_header(body.len() as u64)));
-        let headers = &headers;
+        headers.extend(trails.then(|| length_header(length)));
+        let (headers, is_long) =
+            (&headers, body.len() > limits::LONG_BODY_BYTES && self.row.is_some());
         if !trails {
             let ticket = payment.note(Event::Prepaid(charge)).ticket().await;
-            return self.caller.reply(ReplyHead { status, headers, ticket }, body).await;
+            if !is_long {
+                return self.caller.reply(ReplyHead { status, headers, ticket }, &body).await;
+            }
+            self.caller.begin(ReplyHead { status, headers, ticket }, Ending::After(length));
+            if self.send_all((body, memory), None).await.is_ok() && self.reads_on_until.is_none() {
+                self.caller.end(&[], Trailers::default()).await;
+            }
+            return;
         }
         self.caller.begin(ReplyHead { status, headers, ticket: None }, Ending::Ticket);
         payment.note(Event::Answering(Some(charge)));
         let overdue = overdue(&payment, false);
-        let is_sent = payment.unless_overdue(overdue, self.caller.send(body)).await.is_ok();
-        (!is_sent).then(|| self.caller_has_left());
-        self.conclude(&mut payment, if is_sent { charge } else { unsent(self) }, is_sent).await;
-        if is_sent {
+        let cause = match payment.unless_overdue(overdue, self.send_all((body, memory), None)).await
+        {
+            Ok(()) => self.reads_on_until.map(|_| self.left_by()),
+            Err(_) => Some(Cause::Gateway),
+        };
+        self.conclude(&mut payment, cause.map_or(charge, |it| cost(self, it)), cause.is_none())
+            .await;
+        if cause.is_none() {
             self.caller
                 .end(&[], Trailers { ticket: payment.ticket().await, is_estimate: false })
                 .await;
@@ -438,7 +437,6 @@ impl<C: Caller> Forward<'_, C> {
         &mut self,
         mut answer: BackendReply,
         mut held: Vec<u8>,
-        mut spill: Spill,
         deadline: Option<tokio::time::Instant>,
     ) {
         let end = deadline.map(sleep_until);
@@ -446,22 +444,24 @@ impl<C: Caller> Forward<'_, C> {
         let mut end = pin!(OptionFuture::from(end));
         has_end.then(|| answer.leave_crowd());
         loop {
-            memory.set(counted(held.capacity() + spill.memory(), &answer));
+            memory.set(counted(held.capacity(), &answer));
             let unsure = answer.mask().answer(&mut held);
-            if spill.is_done(&answer) {
+            if answer.is_done() {
                 self.kept.put(answer);
                 return self.caller.end(&held, Trailers::default()).await;
             }
             let rest = held.split_off(held.len() - unsure);
-            self.send_or_spill(&std::mem::replace(&mut held, rest), &mut answer, &mut spill).await;
-            if self.reads_on_until.is_some() {
+            let piece = (std::mem::replace(&mut held, rest), self.holder.memory());
+            memory.set(counted(held.capacity(), &answer));
+            if self.send_all(piece, Some(&mut answer)).await.is_err()
+                || self.reads_on_until.is_some()
+            {
                 return;
             }
-            memory.set(counted(held.capacity() + spill.memory(), &answer));
             let next = tokio::select! {
                 biased;
-                _ = &mut end, if has_end => None,
-                next = self.attend(spill.next(&mut answer), HangUp::Cancel) => next.ok(),
+                _ = &mut end, if has_end && !answer.is_behind() => None,
+                next = self.attend(answer.next(), HangUp::Cancel) => next.ok(),
             };
             match next {
                 Some(data) => self.append(&mut held, data).await,
@@ -479,58 +479,6 @@ impl<C: Caller> Forward<'_, C> {
             self.holder.turn_to_move(data.len()).await;
         }
         held.extend(data);
-    }
-
-    /// Only a paid answer that can be resumed is worth the disk.
-    pub(super) fn spill_for(&self, payment: &Payment) -> Spill {
-        Spill::new(self.gateway.spills.clone().filter(|_| self.row.is_some() && !payment.is_free()))
-    }
-
-    /// A caller that cannot be sent it, or holds up too much by not reading, counts as having left.
-    pub(super) async fn send_or_leave(&mut self, piece: &[u8], answer: &mut BackendReply) {
-        self.send_while(piece, count_unread(self.holder, answer)).await
-    }
-
-    /// The same, but once the caller has stood still, the reply is read on into `spill` until it has caught up.
-    pub(super) async fn send_or_spill(
-        &mut self,
-        piece: &[u8],
-        answer: &mut BackendReply,
-        spill: &mut Spill,
-    ) {
-        let holder = self.holder;
-        // In parts, so that the time is the caller's and not the piece's. An empty piece sends the head.
-        for part in piece.chunks(limits::READ_BYTES).chain(piece.is_empty().then_some(piece)) {
-            let spilling = async {
-                let standstill = tokio::time::Instant::now() + limits::STANDSTILL_TIME;
-                if spill.is_empty() {
-                    _ = timeout_at(standstill, count_unread(holder, answer)).await;
-                }
-                if spill.fill(answer).await {
-                    _ = timeout_at(standstill, count_unread(holder, answer)).await;
-                    spill.held_up();
-                }
-                count_unread(holder, answer).await
-            };
-            self.send_while(part, Box::pin(spilling)).await;
-            if piece.len() > limits::READ_BYTES {
-                holder.turn_to_move(part.len()).await;
-            }
-        }
-    }
-
-    async fn send_while(&mut self, piece: &[u8], meanwhile: impl Future<Output = Infallible>) {
-        if self.reads_on_until.is_none() {
-            let sent = tokio::select! {
-                biased;
-                sent = self.caller.send(piece) => sent,
-                never = meanwhile => match never {},
-            };
-            if sent.is_err() {
-                self.holder.has_let_go();
-                self.caller_has_left();
-            }
-        }
     }
 
     pub(super) fn begin_open(

@@ -70,7 +70,7 @@ impl<C: Caller> Forward<'_, C> {
             let is_the_session = is_the_session == Some(true);
             let mut answered = if is_the_session { results.feed(&piece) } else { Vec::new() };
             answered.retain(|id| awaited.lock().has(*id));
-            self.send_or_leave(&{ piece }, &mut answer).await;
+            self.send_piece(&{ piece }, &mut answer).await;
             if self.reads_on_until.is_some() {
                 return;
             }

@@ -9,10 +9,11 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::Context;
+use crate::cause::Cause;
 use crate::exchange::{Caller, JSON, Refusal, ReplyHead, WHOLE_ANSWER};
 use crate::limits;
 use crate::load::holder::Holder;
-use crate::upstream::{Outgoing, Pool, Tried};
+use crate::upstream::{Ahead, Outgoing, Pool, Tried};
 
 pub const PATH: &str = "/v1/models";
 
@@ -144,7 +145,14 @@ async fn list_of(
         }
     };
     let mut body = Vec::new();
-    answer.collect(&mut body, limits::MODEL_LIST_BYTES, &mut holder.memory()).await.ok()?;
+    answer
+        .collect(
+            &mut body,
+            limits::MODEL_LIST_BYTES,
+            (&mut holder.memory(), Ahead::Nowhere(Cause::Gateway)),
+        )
+        .await
+        .ok()?;
     answer.mask().answer(&mut body);
     kept.put(answer);
     holder.turn().await;

@@ -13,7 +13,7 @@ use super::settle::Payment;
 use super::stream::is_labelled_events;
 use crate::cause::{Cause, Progress};
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
-use crate::http::header;
+use crate::http::{Fault, header};
 use crate::limits;
 use crate::upstream::BackendReply;
 
@@ -101,14 +101,16 @@ impl<C: Caller> Forward<'_, C> {
             _ => 1,
         };
         let (mut body, mut memory) = (Vec::new(), self.holder.memory());
-        let collected = answer.collect(&mut body, enough, &mut memory);
+        let collected = answer.collect(&mut body, enough, (&mut memory, self.ahead()));
         if let Err(stop) = self.attend(collected, tariff.on_hang_up()).await {
-            drop((answer, body, memory));
+            drop((body, memory));
             return match stop {
                 Stop::HungUp if !is_success => {
+                    drop(answer);
                     self.conclude(&mut payment, for_an_error, false).await
                 }
-                stop => self.stopped(stop, payment).await,
+                Stop::HungUp => _ = payment.note(Event::Stopped(self.cancel(answer).await)),
+                stop => self.stopped((drop(answer), stop).1, payment).await,
             };
         }
         if let Some(shape) =
@@ -132,11 +134,10 @@ impl<C: Caller> Forward<'_, C> {
                 drop(memory);
                 return Box::pin(self.flow(answer, body, shape, meter, payment)).await;
             };
-            let spill = self.spill_for(&payment);
             let ticket = payment.note(Event::Prepaid(charge)).ticket().await;
             self.begin_open(&mut answer, ticket, Ending::Plain);
             drop(memory);
-            return self.pass_on(answer, body, spill, None).await;
+            return self.pass_on(answer, body, None).await;
         }
         let trailer = match tariff.counts_units() && is_success {
             true => Box::pin(self.units_trailer(&mut answer)).await.flatten(),
@@ -172,7 +173,7 @@ impl<C: Caller> Forward<'_, C> {
         };
         // A batch of notifications has no reply, but its unknown methods may.
         let status = if head.status == 204 && !body.is_empty() { 200 } else { head.status };
-        self.deliver(status, head.headers, &body, payment, charge).await;
+        self.deliver(status, head.headers, (body, memory), payment, charge).await;
     }
 
     /// Sends `held`, which `meter` has seen, and the rest of a reply, settles, and sends the ticket
@@ -192,29 +193,29 @@ impl<C: Caller> Forward<'_, C> {
         self.begin_open(&mut answer, None, Ending::Ticket);
         let awaits_report = shape.known.is_none() && tariff.counts_units();
         let on_hang_up = if awaits_report { HangUp::ReadOn } else { HangUp::Cancel };
-        let (mut spill, mut memory) = (self.spill_for(&payment), self.holder.memory());
+        let mut memory = self.holder.memory();
         let (mut last_byte, mut bytes) = (None, held.len());
         payment.note(Event::Answering(shape.known));
         let mut overdue = Box::pin(overdue(&payment, shape.is_events));
         let stop = loop {
             last_byte = held.last().copied().or(last_byte);
-            memory.set(counted(held.capacity() + spill.memory(), &answer));
+            memory.set(counted(held.capacity(), &answer));
             let unsure = answer.mask().answer(&mut held);
-            if spill.is_done(&answer) {
+            if answer.is_done() {
                 break None;
             }
             let rest = held.split_off(held.len() - unsure);
-            let piece = std::mem::replace(&mut held, rest);
-            payment
-                .unless_overdue(&mut overdue, self.send_or_spill(&piece, &mut answer, &mut spill))
-                .await;
-            drop(piece);
-            memory.set(counted(held.capacity() + spill.memory(), &answer));
+            let piece = (std::mem::replace(&mut held, rest), self.holder.memory());
+            memory.set(counted(held.capacity(), &answer));
+            let sending = self.send_all(piece, Some(&mut answer));
+            if let Err(fault) = payment.unless_overdue(&mut overdue, sending).await {
+                break Some(Stop::Backend(fault));
+            }
             let metered = held.len();
             let next = tokio::select! {
                 biased;
                 () = &mut overdue, if !payment.finality().is_settled() => None,
-                next = self.attend(spill.next(&mut answer), on_hang_up) => Some(next),
+                next = self.attend(answer.next(), on_hang_up) => Some(next),
             };
             match next {
                 Some(Ok(data)) => self.append(&mut held, data).await,
@@ -241,26 +242,29 @@ impl<C: Caller> Forward<'_, C> {
         };
         let is_whole = stop.is_none() && !meter.is_cut();
         if is_whole {
-            self.send_or_leave(&held, &mut answer).await;
+            self.send_piece(&held, &mut answer).await;
         }
         let trailer = match awaits_report && is_whole {
             true => self.units_trailer(&mut answer).await,
             false => Some(None),
         };
-        self.kept.put(answer);
         let cause = match stop {
-            Some(Stop::HungUp) => self.left_by(),
-            _ if is_whole => self.left_by(),
-            _ if spill.is_callers_fault() => Cause::Caller,
-            _ => Cause::Backend,
+            Some(Stop::HungUp) => Some(self.cancel(answer).await),
+            Some(Stop::Backend(fault)) => Some((answer.blame(fault), drop(answer)).0),
+            None => {
+                let blame = (!is_whole).then(|| answer.blame(Fault::Closed));
+                self.kept.put(answer);
+                // One that was read on to its end is not cut short by its caller's leaving.
+                blame.or(Some(self.left_by()).filter(|it| *it != Cause::Caller))
+            }
         };
-        let charge = match trailer {
-            Some(trailer) if is_whole && cause == Cause::Caller => meter.ended(trailer.as_deref()),
-            None if cause == Cause::Caller => meter.broken(),
-            _ if shape.is_json || shape.is_short || shape.known.is_some() => {
+        let charge = match (cause, trailer) {
+            (None, Some(trailer)) => meter.ended(trailer.as_deref()),
+            (None, None) => meter.broken(),
+            (Some(cause), _) if shape.is_json || shape.is_short || shape.known.is_some() => {
                 cause.cost(&tariff, self.progress(meter.stopped(), bytes, shape.length))
             }
-            _ => cause.cost(
+            (Some(cause), _) => cause.cost(
                 &tariff,
                 Progress::Counted { stopped: meter.stopped(), broken: meter.broken() },
             ),

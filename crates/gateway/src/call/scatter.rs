@@ -128,13 +128,13 @@ impl<C: Caller> Forward<'_, C> {
             return self.fail(first_miss.expect("a request has a call"), payment).await;
         };
         let unserved = if is_any_sent { tariff.failed() } else { tariff.undelivered() };
-        let (charge, reply) = (parts.charge(&tariff).unwrap_or(unserved), parts.reply());
+        let (charge, reply) = (parts.charge(&tariff).unwrap_or(unserved), { parts }.reply());
         let reply = match unlisted {
             Some(calls) => calls.answer(&reply),
             None => reply,
         };
-        self.deliver(if reply.is_empty() { 204 } else { 200 }, headers, &reply, payment, charge)
-            .await;
+        let status = if reply.is_empty() { 204 } else { 200 };
+        self.deliver(status, headers, (reply, memory), payment, charge).await;
     }
 
     /// One part's whole reply, and the server that gave it.
@@ -148,7 +148,7 @@ impl<C: Caller> Forward<'_, C> {
         let mut spares = 0..pool.spares_for(request.wanted);
         let (answer, mut body) = loop {
             let sent = self.send(pool, request, payment).await.map_err(Miss::Unsent)?;
-            let (mut body, memory) = (Vec::new(), &mut *memory);
+            let (mut body, memory) = (Vec::new(), (&mut *memory, self.ahead()));
             let read = |sent: Sent| async move {
                 let mut answer = sent.answer(true, &request.reply_headers).await?;
                 answer.collect(&mut body, usize::MAX, memory).await.map(|()| (answer, body))
@@ -184,7 +184,14 @@ impl<C: Caller> Forward<'_, C> {
             Miss::Error(head, body) => {
                 let charge =
                     if head.status == 403 { tariff.misconfigured() } else { tariff.failed() };
-                self.deliver(head.status, head.headers, &body, payment, charge).await
+                self.deliver(
+                    head.status,
+                    head.headers,
+                    (body, self.holder.memory()),
+                    payment,
+                    charge,
+                )
+                .await
             }
         }
     }

@@ -17,7 +17,7 @@ use super::forward::{Forward, Stop, counted};
 use super::gather::{self, Gather};
 use super::pump::{Metered, Piece, Pump};
 use super::settle::Payment;
-use super::spill::Spill;
+use crate::cause::Cause;
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
 use crate::limits;
@@ -119,6 +119,16 @@ impl<C: Caller> Forward<'_, C> {
         is_ticket_last: bool,
     ) {
         let Metered { mut answer, mut meter } = *stream;
+        if let End::Cancelled = end {
+            // Only a stream that has brought nothing costs less for being broken.
+            let cause = if meter.events() == 0 {
+                self.cancel(answer).await
+            } else {
+                (drop(answer), Cause::Caller).1
+            };
+            (cause != Cause::Caller).then(|| meter.broken());
+            return self.conclude(&mut payment, { meter }.charge(), false).await;
+        }
         if let End::Last(last) = &mut end
             && meter.awaits_counts()
         {
@@ -186,7 +196,7 @@ impl<C: Caller> Forward<'_, C> {
         // By now the end of the body has usually arrived, and the connection can be used again.
         ending.extend(answer.reached().unwrap_or_default());
         let deadline = Instant::now() + limits::AFTER_LAST_EVENT_TIME;
-        Box::pin(self.pass_on(answer, ending, Spill::default(), Some(deadline))).await;
+        Box::pin(self.pass_on(answer, ending, Some(deadline))).await;
     }
 
     async fn pass_events(&mut self, mut stream: Box<Metered>) -> (Box<Metered>, End) {
@@ -210,7 +220,7 @@ impl<C: Caller> Forward<'_, C> {
                 Piece::Panicked => panic!("a stream's pump has panicked, which ends its call"),
             };
             count(events.len(), &stream);
-            self.send_or_leave(&events, &mut stream.answer).await;
+            self.send_piece(&events, &mut stream.answer).await;
             drop(events);
             count(0, &stream);
             backlog.note(bytes);
@@ -231,7 +241,7 @@ impl<C: Caller> Forward<'_, C> {
                         break End::Last(last);
                     }
                     answer.mask().answer(&mut last);
-                    self.send_or_leave(&last, answer).await;
+                    self.send_piece(&last, answer).await;
                     break End::Broken("the backend's stream closed before its end".into());
                 }
                 Flow::More => {}
@@ -247,8 +257,9 @@ impl<C: Caller> Forward<'_, C> {
             // The meter is asked only once the caller has left, which keeps it off an event's path.
             let had_left = self.reads_on_until.is_some();
             let on_hang_up = if had_left { meter.on_hang_up() } else { HangUp::Cancel };
-            let gather =
-                gather.as_ref().filter(|_| !had_left && !is_deserted && !meter.has_sound());
+            let gather = gather
+                .as_ref()
+                .filter(|_| !had_left && !is_deserted && !meter.has_sound() && !answer.is_behind());
             let longest = gather::longest_for(answer.comes_in_frames(), gather::longest());
             let later = gather.and_then(|it| it.waker(meter.events(), bytes, longest));
             if let Some(gather) =
@@ -271,7 +282,11 @@ impl<C: Caller> Forward<'_, C> {
                 }
             };
             let next = match next {
+                Err(Stop::HungUp) if self.left_by() != Cause::Caller => Err(Stop::HungUp),
                 Err(Stop::HungUp) if !had_left => Ok(Vec::new()),
+                Err(Stop::HungUp) if answer.is_behind() => {
+                    Box::pin(answer.next()).await.or(Err(Stop::HungUp))
+                }
                 Err(Stop::HungUp) => Box::pin(backlog.next(answer.next())).await,
                 next => next,
             };

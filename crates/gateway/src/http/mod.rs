@@ -34,6 +34,8 @@ pub enum Fault {
     TimedOut,
     #[error("the gateway is short of memory")]
     NoRoom,
+    #[error("the gateway's disk has failed")]
+    Disk,
     #[error("{0}")]
     Malformed(&'static str),
     #[error("{what} is over the limit of {limit}")]

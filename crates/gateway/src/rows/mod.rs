@@ -7,6 +7,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `row`, `tail`, `growth`, `packed`, `deed` | One answer's rules and bytes, with no clock, lock or socket |
+//! | `cellar` | Which of its sent bytes have left memory for a file |
 //! | `table` | All rows, their memory and their time |
 //! | `stowing` | How the bytes of rows that have arrived leave memory |
 //! | `resumable` | The call that writes a row |
@@ -19,6 +20,7 @@
 //! | this one | The requests that resume and stop |
 
 mod bequest;
+mod cellar;
 mod deed;
 mod estate;
 mod growth;

@@ -119,18 +119,15 @@ impl FirstLink {
         self.entry.until(|row| (!row.is_held_by(self.turn)).then_some(()))
     }
 
-    /// Runs a write on this link. If the link must go, the error is how long the row waits for another.
+    /// Runs a write on this link. After an error the link must go.
     async fn attend(
         &self,
-        holder: &Holder,
         write: impl Future<Output = Result<(), Fault>> + Unpin,
-    ) -> Result<(), Duration> {
+    ) -> Result<(), Fault> {
         tokio::select! {
             biased;
-            written = write => written.map_err(|_| RESUME_TIME),
-            () = self.is_lost() => Err(RESUME_TIME),
-            // Its reader has stalled, and others need the memory. The rest may well fit the row.
-            () = holder.must_stop() => Err((holder.has_let_go(), STALL_TIME).1),
+            written = write => written,
+            () = self.is_lost() => Err(Fault::Closed),
         }
     }
 
@@ -138,15 +135,11 @@ impl FirstLink {
     async fn keep_for_another(&self, piece: &[u8], holder: &Holder) -> Result<(), Fault> {
         let (entry, _stall) = (&self.entry, holder.stall());
         while !self.try_keep_for_another(piece) {
-            let has_room = entry.until(|row| match row.is_closed() {
+            let has_room = |row: &Row| match row.is_closed() {
                 true => Some(Err(Fault::Closed)),
                 false => row.has_room(entry.allowance(row)).then_some(Ok(())),
-            });
-            tokio::select! {
-                biased;
-                room = has_room => room?,
-                () = holder.must_stop() => return Err((entry.change(|row| row.close(Cause::Gateway)), Fault::NoRoom).1),
-            }
+            };
+            entry.until(has_room).await?;
         }
         Ok(())
     }
@@ -165,6 +158,7 @@ impl<'a, C: Caller> Resumable<'a, C> {
             Some(FirstLink { entry: rows.table.open(token, turn, is_paid)?, turn })
         });
         if is_paid && let Some(FirstLink { entry, turn }) = &first {
+            holder.spare(true);
             caller.bear_stalls(STALL_TIME);
             caller.track(Leg { owner: rows.peers.own.name, name: entry.name(), turn: *turn });
         }
@@ -180,7 +174,7 @@ impl<'a, C: Caller> Resumable<'a, C> {
         self.first.as_ref().map(|first| Receipt(first.entry.clone()))
     }
 
-    fn unlink(&mut self, patience: Duration) {
+    fn unlink(&mut self) {
         if let Some(FirstLink { entry, turn }) = &self.first
             && std::mem::take(&mut self.is_linked)
         {
@@ -188,7 +182,7 @@ impl<'a, C: Caller> Resumable<'a, C> {
                 entry.write(|row| row.hear(*turn, Word::Left));
             }
             self.caller.break_off();
-            self.rows.table.leave(entry, *turn, patience);
+            self.rows.table.leave(entry, *turn, RESUME_TIME);
         }
     }
 
@@ -209,7 +203,7 @@ impl<'a, C: Caller> Resumable<'a, C> {
         });
         self.rows.table.watch(entry);
         if !is_held {
-            return self.unlink(RESUME_TIME);
+            return self.unlink();
         }
         let written = {
             let write = std::pin::pin!(async {
@@ -218,9 +212,9 @@ impl<'a, C: Caller> Resumable<'a, C> {
                     None => self.caller.end(piece, trailers).await,
                 }
             });
-            first.attend(self.holder, write.map(Ok)).await
+            first.attend(write.map(Ok)).await
         };
-        written.unwrap_or_else(|patience| self.unlink(patience));
+        written.unwrap_or_else(|_| self.unlink());
     }
 }
 
@@ -241,7 +235,7 @@ impl<C: Caller> Caller for Resumable<'_, C> {
                 () = first.is_lost() => {}
                 () = self.caller.hung_up() => {}
             }
-            self.unlink(RESUME_TIME);
+            self.unlink();
         }
         let first = self.first.as_ref().expect("it has a row");
         first.entry.until(|row| row.is_closed().then_some(())).await
@@ -250,7 +244,7 @@ impl<C: Caller> Caller for Resumable<'_, C> {
     fn has_left(&mut self) -> bool {
         let has_left = !self.is_linked || self.caller.has_left();
         if has_left {
-            self.unlink(RESUME_TIME);
+            self.unlink();
         }
         self.first.as_ref().map_or(has_left, |first| first.entry.close_if_lost())
     }
@@ -308,17 +302,19 @@ impl<C: Caller> Caller for Resumable<'_, C> {
                 return tokio::select! {
                     biased;
                     sent = self.caller.send(piece) => sent,
-                    () = self.holder.must_stop() => Err(Fault::NoRoom),
+                    // With no token, one that holds up much by not reading has hung up (A1).
+                    () = self.holder.must_stop() => Err((self.holder.has_let_go(), Fault::Closed).1),
                 };
             };
+            first.entry.keep_pace().await;
             let next;
             (next, piece) = piece.split_at(piece.len().min(SEALED_PIECE_BYTES));
             if first.keep(next) {
-                let sent = first.attend(self.holder, std::pin::pin!(self.caller.send(next))).await;
-                sent.unwrap_or_else(|patience| self.unlink(patience));
+                let sent = first.attend(std::pin::pin!(self.caller.send(next))).await;
+                sent.unwrap_or_else(|_| self.unlink());
             } else {
                 let first = first.clone();
-                self.unlink(RESUME_TIME);
+                self.unlink();
                 Box::pin(first.keep_for_another(next, self.holder)).await?;
             }
             if piece.is_empty() {
@@ -331,9 +327,8 @@ impl<C: Caller> Caller for Resumable<'_, C> {
     async fn end_body(&mut self) {
         let Some(first) = &self.first else { return self.caller.end_body().await };
         if first.entry.write(|row| (row.has_its_body = true, row.is_held_by(first.turn)).1) {
-            let ended =
-                first.attend(self.holder, std::pin::pin!(self.caller.end_body().map(Ok))).await;
-            ended.unwrap_or_else(|patience| self.unlink(patience));
+            let ended = first.attend(std::pin::pin!(self.caller.end_body().map(Ok))).await;
+            ended.unwrap_or_else(|_| self.unlink());
         }
     }
 
@@ -342,11 +337,10 @@ impl<C: Caller> Caller for Resumable<'_, C> {
             let Some(first) = self.first.clone() else { return self.caller.hand_over().await };
             first.entry.write(|row| row.handover = Handover::Due);
             if !first.has_lost() {
-                let handed =
-                    first.attend(self.holder, std::pin::pin!(self.caller.hand_over())).await;
+                let handed = first.attend(std::pin::pin!(self.caller.hand_over())).await;
                 match handed {
                     Ok(()) => first.entry.write(|row| row.handover = Handover::Done),
-                    Err(patience) => self.unlink(patience),
+                    Err(_) => self.unlink(),
                 }
             }
             let outcome = |row: &Row| match row.handover {
@@ -376,6 +370,7 @@ impl<C: Caller> Caller for Resumable<'_, C> {
 impl<C: Caller> Drop for Resumable<'_, C> {
     fn drop(&mut self) {
         let Some(FirstLink { entry, turn }) = &self.first else { return };
+        self.holder.spare(false);
         if self.is_linked && self.caller.has_closed() {
             entry.write(|row| row.hear(*turn, Word::Left));
         }

@@ -9,6 +9,7 @@ use quietmeter_protocol::{RESUME_TIME, RefundTicket, STALL_TIME};
 use quietmeter_seal::Folded;
 use serde::{Deserialize, Serialize};
 
+use super::cellar::{Cellar, State};
 use super::deed::{Deed, End, Head};
 use super::growth::Growth;
 use super::packed::{Lying, Packed, Place};
@@ -21,8 +22,9 @@ use crate::http::Header;
 use crate::limits::{
     ASKING_PERIOD, BEQUEST_PERIOD, DOUBTED_ROOM_SHARE, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME,
     OWED_TAIL_BYTES, PACKED_ROW_BYTES, PACKED_TAIL_BYTES, PARKED_BYTES, RESUMED_PIECE_BYTES,
-    RESUMED_WINDOW_BYTES, ROW_BYTES, SPARE_ROOM_SHARE, SPARE_ROW_WEIGHT,
+    RESUMED_WINDOW_BYTES, ROW_BYTES, SPARE_ROOM_SHARE, SPARE_ROW_WEIGHT, TAIL_BYTES,
 };
+use crate::scratch::BLOCK_BYTES;
 
 /// What a row says to a request with its token. `is_due` is false if it is free or was asked lately.
 #[derive(Serialize, Deserialize)]
@@ -127,6 +129,9 @@ pub struct Row {
     head_bytes: usize,
     is_events: bool,
     tail: Tail,
+    pub cellar: Cellar,
+    /// A request has asked in vain for bytes that only lack of room has dropped.
+    has_failed_a_resume: bool,
     pub growth: Growth,
     /// Its head, its tail's bytes, its trailers and its ticket, while it is packed.
     packed: Option<Packed>,
@@ -172,6 +177,8 @@ impl Row {
             head_bytes,
             is_events,
             tail,
+            cellar: Cellar::default(),
+            has_failed_a_resume: false,
             growth: Growth::default(),
             packed: None,
             is_sought: false,
@@ -231,7 +238,7 @@ impl Row {
 
     /// The part of its body that a [copy](Self::copy) has.
     pub fn parked_part(&self, extent: &Extent) -> Range<u64> {
-        let Range { start, end } = *self.tail.kept();
+        let Range { start, end } = self.kept();
         let (start, end) = match extent {
             Extent::Kept(_) => (start, end),
             Extent::Unconfirmed(sequel) => {
@@ -241,10 +248,11 @@ impl Row {
         start.max(end.saturating_sub(PARKED_BYTES as u64))..end
     }
 
-    /// What is parked of it.
+    /// What is parked of it, but for what only its cellar has.
     pub fn copy(&mut self, extent: Extent) -> Option<(Deed, Wiped)> {
         self.is_worth_parking().then(|| self.unpack_for_now())?;
         let (Range { start, .. }, kept) = (self.parked_part(&extent), self.tail.kept().end);
+        let start = start.max(self.tail.kept().start);
         let (end, sequel) = match &extent {
             Extent::Kept(end) => (end.clone(), &[][..]),
             Extent::Unconfirmed(sequel) => (End::Broken, sequel.after(kept.max(start))),
@@ -256,7 +264,7 @@ impl Row {
 
     /// Whether a request with this turn would take it, if only it had the bytes from `offset` on, which a disk may.
     pub fn lacks(&self, turn: u32, offset: u64) -> bool {
-        let kept = self.tail.kept();
+        let kept = self.kept();
         let is_lacking = offset < kept.start || (self.is_provisional && offset >= kept.end);
         is_lacking && turn > self.turn && self.stored == Stored::Parked && !self.is_closed()
     }
@@ -471,11 +479,62 @@ impl Row {
     }
 
     /// Drops the oldest bytes that have been sent, until the rest of those take at most `allowance`, or
-    /// what it is owed.
+    /// what it is owed. Those that are for its cellar stay until that has them.
     pub fn trim(&mut self, allowance: usize) {
         if self.tail.memory() > allowance {
-            self.cut(allowance.max(self.owed()));
+            let least = if self.needs_its_cellar() { TAIL_BYTES } else { self.owed() };
+            self.cut(allowance.max(least));
         }
+    }
+
+    /// A slow stream is owed all that can be on its way, and needs none.
+    fn needs_its_cellar(&self) -> bool {
+        self.cellar.state != State::Shut && self.is_in_doubt() && self.owed() == OWED_TAIL_BYTES.end
+    }
+
+    /// Whether it has a block to lower, if its tail may take `allowance`.
+    pub fn is_top_heavy(&self, allowance: impl FnOnce() -> usize) -> bool {
+        // The block may begin within one of the tail's, and must not end in what is owed.
+        const SLACK: usize = 2 * BLOCK_BYTES;
+        self.tail.memory() > OWED_TAIL_BYTES.end + SLACK
+            && self.needs_its_cellar()
+            && self.sent_memory() > allowance().max(OWED_TAIL_BYTES.end) + SLACK
+    }
+
+    /// That block, and its number.
+    pub fn begin_lowering(&mut self, allowance: usize) -> Option<(u64, Wiped)> {
+        self.is_top_heavy(|| allowance).then_some(())?;
+        let number = self.cellar.begin(self.tail.kept().start..self.sent)?;
+        Some((number, Wiped(self.tail.read(number * BLOCK_BYTES as u64, BLOCK_BYTES))))
+    }
+
+    /// Its cellar has that block.
+    pub fn finish_lowering(&mut self) {
+        self.cellar.finish();
+        self.tail.trim(0, self.sent.min(self.cellar.bytes().end));
+    }
+
+    /// What its reader is to get next, if only its cellar has that.
+    pub fn next_from_its_cellar(&self) -> Option<Range<u64>> {
+        let end = self.tail.kept().start.min(self.sent + RESUMED_PIECE_BYTES as u64);
+        (self.sent < end).then_some(self.sent..end)
+    }
+
+    /// Its reader has been given those bytes.
+    pub fn has_read(&mut self, bytes: Range<u64>) {
+        assert!(self.sent == bytes.start, "the answer would have a hole");
+        self.sent = bytes.end;
+    }
+
+    /// Whether its cellar can go, since it has arrived or is parked.
+    pub fn has_outgrown_its_cellar(&self) -> bool {
+        let is_used = self.cellar.state == State::Busy || self.next_from_its_cellar().is_some();
+        !is_used && (self.is_closed() || !self.is_in_doubt())
+    }
+
+    /// The offsets of the bytes that it can give.
+    fn kept(&self) -> Range<u64> {
+        self.cellar.first_byte(self.tail.kept().start)..self.tail.kept().end
     }
 
     /// The same, whatever it is owed.
@@ -577,8 +636,9 @@ impl Row {
         }
     }
 
-    /// The first cause counts.
+    /// The first cause counts. A caller that was refused its bytes had no choice but to leave.
     pub fn close(&mut self, cause: Cause) {
+        let cause = if self.has_failed_a_resume { Cause::Gateway } else { cause };
         self.closed_by.get_or_insert(cause);
         self.tail.trim(0, u64::MAX);
     }
@@ -608,7 +668,7 @@ impl Row {
         assert!(self.packed.is_none(), "a packed row would pass for a broken one");
         let is_due =
             self.is_paid && self.asked.replace(now).is_none_or(|last| now >= last + ASKING_PERIOD);
-        let (kept, is_newest) = (self.tail.kept().clone(), turn > self.turn);
+        let (kept, is_newest) = (self.kept(), turn > self.turn);
         // Only the stream's own gateway can say that it runs, or has no more.
         if self.is_provisional && !(is_newest && offset < kept.end) {
             return Part::Unknown;
@@ -619,6 +679,9 @@ impl Row {
         if is_newest && is_broken_there {
             self.word.1 = Word::Arrived;
         }
+        self.has_failed_a_resume |= is_newest
+            && offset < kept.start
+            && self.sent.saturating_sub(offset) <= TAIL_BYTES as u64 / 8 * 7;
         // A copy that was parked before its settlement lacks the lines that came with its ticket.
         let is_past_a_copy = offset > kept.end && matches!(self.ticket, Some(None));
         if self.is_closed()
@@ -631,6 +694,7 @@ impl Row {
             assert!((kept.start..=kept.end).contains(&offset), "the answer would have a hole");
             (self.link, self.sent, self.is_resumed) = (Link::Held(turn), offset, true);
             (self.word, self.is_overdue) = ((turn, Word::None), false);
+            self.has_failed_a_resume = false;
             if self.handover == Handover::Asked {
                 self.handover = Handover::Due;
             }
@@ -642,7 +706,8 @@ impl Row {
         Part::Running { is_due }
     }
 
-    /// What comes next after the head, for the request that has the answer, if it has come.
+    /// What comes next after the head, for the request that has the answer, if it has come. It must not lie
+    /// [in its cellar](Self::next_from_its_cellar).
     pub fn read(&mut self) -> Option<Part> {
         if self.sent < self.tail.kept().end {
             let piece = self.tail.read(self.sent, RESUMED_PIECE_BYTES);

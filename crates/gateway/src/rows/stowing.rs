@@ -17,6 +17,7 @@ use crate::scratch::{Space, TAG_BYTES};
 
 /// It never returns.
 pub async fn keep(table: &Table, space: Option<Space>) {
+    space.iter().for_each(|it| table.lower_to(it.clone()));
     let (stowed, mut files) = (counter!("quietmeter_gateway_stowed_answers_total"), Vec::new());
     loop {
         tokio::time::sleep(STOWING_PERIOD).await;
@@ -112,7 +113,7 @@ mod tests {
     fn crowded(dir: &tempfile::TempDir, disk: usize) -> (Table, Space) {
         let table = Table::new();
         table.fit(0, usize::MAX);
-        (table, Space::new(dir.path(), disk).unwrap())
+        (table, Space::new(dir.path(), disk))
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,17 +1,21 @@
 //! A gateway's rows by their names: their memory, their time, and the tasks that wait on each.
 
+mod lowering;
+
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
 use std::future::poll_fn;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use quietmeter_protocol::Token;
 
+use super::cellar::State;
 use super::deed::Deed;
 use super::row::{Extent, Part, Row, Stored};
 use super::shortcut::Tap;
@@ -22,6 +26,7 @@ use crate::limits::{
     CRAMPED_TAIL_BYTES, FREE_ROWS_SHARE, FREE_TAIL_BYTES, HANDOVER_TIME, ROW_SHARDS,
     SENT_BYTES_SHARE, TAIL_BYTES,
 };
+use crate::scratch::{Blocks, Space};
 
 pub struct Table {
     /// Several, so that neither a search for room nor a growing map holds up many calls.
@@ -51,6 +56,8 @@ struct Room {
     limit: AtomicUsize,
     /// What one tail may take at present.
     level: AtomicUsize,
+    /// For their cellars.
+    space: OnceLock<(Space, tokio::runtime::Handle)>,
 }
 
 impl Room {
@@ -73,6 +80,7 @@ pub struct Entry {
 
 struct Shared {
     row: Row,
+    cellar: Option<Arc<Blocks>>,
     call: Option<Waker>,
     reader: Option<Waker>,
     /// That of a reader who waits for the body, and holds none of it.
@@ -96,6 +104,7 @@ impl Table {
             doubted: 0.into(),
             limit: usize::MAX.into(),
             level: TAIL_BYTES.into(),
+            space: OnceLock::new(),
         };
         Self {
             sessions: Default::default(),
@@ -132,11 +141,20 @@ impl Table {
         Some(entry)
     }
 
-    fn entry(&self, token: Token, row: Row) -> Arc<Entry> {
+    fn entry(&self, token: Token, mut row: Row) -> Arc<Entry> {
         let (room, review) = (self.rooms[usize::from(row.is_paid)].clone(), row.goes_at());
         room.used.fetch_add(row.memory(), Relaxed);
-        let shared =
-            Shared { row, call: None, reader: None, tap: Weak::new(), review, doubted: 0 }.into();
+        row.cellar.state = room.space.get().map_or(State::Shut, |_| State::Open);
+        let shared = Shared {
+            row,
+            cellar: None,
+            call: None,
+            reader: None,
+            tap: Weak::new(),
+            review,
+            doubted: 0,
+        }
+        .into();
         Arc::new(Entry { token, room, shared })
     }
 
@@ -325,7 +343,13 @@ impl Table {
         let excess = used.load(Relaxed).saturating_sub(limit - limit / 32);
         let most = level_for(sizes, spare.min(excess));
         level.store(most, Relaxed);
-        self.retain(true, |row| (row.trim(most), true).1);
+        self.each(|entry| {
+            let shared = &mut *entry.shared.lock();
+            if shared.row.is_paid {
+                entry.counted(&mut shared.row, |row| row.trim(most));
+                entry.lower_if_due(shared);
+            }
+        });
     }
 
     /// The last resort, when running calls have outgrown all slack though none is let in. The process
@@ -427,15 +451,17 @@ impl Entry {
     }
 
     /// For the call's own changes, of which only a reader needs to hear.
-    pub fn write<T>(&self, change: impl FnOnce(&mut Row) -> T) -> T {
+    pub fn write<T>(self: &Arc<Self>, change: impl FnOnce(&mut Row) -> T) -> T {
         let shared = &mut *self.shared.lock();
         shared.reader.take().into_iter().for_each(Waker::wake);
-        self.grow(&mut shared.row, change)
+        (self.grow(&mut shared.row, change), self.lower_if_due(shared)).0
     }
 
     /// For a call that has lost its first link: adds a piece to the body, unless the row is full or closed.
-    pub fn pass_on(&self, piece: &[u8]) -> bool {
-        let Shared { row, reader, tap, .. } = &mut *self.shared.lock();
+    pub fn pass_on(self: &Arc<Self>, piece: &[u8]) -> bool {
+        let shared = &mut *self.shared.lock();
+        self.lower_if_due(shared);
+        let Shared { row, reader, tap, .. } = shared;
         let allowance = self.allowance(row);
         if row.is_closed() || !row.has_room(allowance) {
             return false;
@@ -476,12 +502,27 @@ impl Entry {
 
     fn change_locked<T>(&self, shared: &mut Shared, change: impl FnOnce(&mut Row) -> T) -> T {
         [shared.call.take(), shared.reader.take()].into_iter().flatten().for_each(Waker::wake);
-        self.counted(&mut shared.row, change)
+        let outcome = self.counted(&mut shared.row, change);
+        if shared.cellar.take_if(|_| shared.row.has_outgrown_its_cellar()).is_some() {
+            shared.row.cellar.empty();
+        }
+        outcome
     }
 
-    /// As [`Row::copy`].
+    /// As [`Row::copy`], with what its cellar has.
     pub async fn copy(&self, extent: Extent) -> Option<(Deed, Wiped)> {
-        self.change(|row| row.copy(extent))
+        let (start, file, (deed, body)) = {
+            let shared = &mut *self.shared.lock();
+            let start =
+                shared.row.is_worth_parking().then(|| shared.row.parked_part(&extent))?.start;
+            (start, shared.cellar.clone(), self.change_locked(shared, |row| row.copy(extent))?)
+        };
+        let earlier =
+            file.filter(|_| start < deed.start).map(|it| lowering::read(it, start..deed.start));
+        Some(match OptionFuture::from(earlier).await.flatten() {
+            Some(earlier) => (Deed { start, ..deed }, Wiped([&*earlier, &body].concat())),
+            None => (deed, body),
+        })
     }
 
     /// Closes the row if it has no link. Returns whether it is closed, for whatever reason.
@@ -513,13 +554,26 @@ impl Entry {
 
     /// The same for what follows the head. While it waits, short pieces go straight to `tap`.
     pub async fn read_on(&self, tap: &Arc<Tap>) -> Result<Part, Part> {
-        poll_fn(|cx| {
+        let next =
+            |row: &mut Row| row.next_from_its_cellar().map(Err).or_else(|| row.read().map(Ok));
+        let (read, file) = poll_fn(|cx| {
             let mut shared = self.shared.lock();
-            let read = shared.poll_read(tap.turn, Row::read, cx.waker())?;
+            let read = shared.poll_read(tap.turn, next, cx.waker())?;
             shared.tap = if read.is_pending() { Arc::downgrade(tap) } else { Weak::new() };
-            read.map(Ok)
+            read.map(|it| Ok::<_, Part>((it, shared.cellar.clone())))
         })
-        .await
+        .await?;
+        let bytes = match read {
+            Ok(part) => return Ok(part),
+            Err(bytes) => bytes,
+        };
+        let piece = lowering::read(file.expect("it has those bytes"), bytes.clone()).await;
+        self.read(tap.turn, |row| Some(piece.is_some().then(|| row.has_read(bytes.clone()))))
+            .await?;
+        let Some(piece) = piece else {
+            return Err((self.change(|row| row.close(Cause::Gateway)), Part::Gone).1);
+        };
+        Ok(Part::Body(piece.to_vec().into()))
     }
 
     /// For a request that has closed the row: waits up to `patience` for the call to be settled.
@@ -620,7 +674,7 @@ mod tests {
         entry
     }
 
-    fn send(entry: &Entry, event: &str) {
+    fn send(entry: &Arc<Entry>, event: &str) {
         entry.write(|row| (row.push(event.as_bytes(), entry.allowance(row)), row.has_sent_all(1)));
     }
 

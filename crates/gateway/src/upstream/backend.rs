@@ -228,7 +228,10 @@ impl Backend {
         let socket = quietmeter_dial::connect(&self.address).await?;
         socket.set_nodelay(true)?;
         // A balancer forgets a connection on which a slow call is silent.
-        let probes = socket2::TcpKeepalive::new().with_time(limits::WRITE_TIME / 2);
+        let period = limits::KEEPALIVE_PERIOD;
+        let probes = socket2::TcpKeepalive::new().with_time(period).with_interval(period);
+        let probes =
+            probes.with_retries((limits::BACKEND_TIME.as_secs() / period.as_secs()) as u32);
         socket2::SockRef::from(&socket).set_tcp_keepalive(&probes)?;
         let Some((tls, name)) = &self.tls else { return Ok((Socket::Left(socket), self.is_h2c)) };
         let tls = tls.with_alpn(protocols.iter().map(|it| it.to_vec()).collect());
@@ -243,7 +246,8 @@ impl Backend {
         if !is_shared {
             return Ok(Connection::Own(Wire::new(socket)));
         }
-        let (client, driver) = quietmeter_mux::connect(socket, limits::MULTIPLEXING);
+        let (client, driver) =
+            quietmeter_mux::connect_narrowly(socket, limits::MULTIPLEXING, limits::OPENING_WINDOW);
         // A server that is busy with a call may answer no ping until that is done.
         client.keep_streams_through(limits::BACKEND_TIME);
         tokio::spawn(quietmeter_confine::confined_task(driver));

@@ -27,11 +27,11 @@ pub(super) struct Habit {
 pub(super) enum Heard {
     /// The server asks for the body.
     Invitation,
-    /// The connection is open, and nothing has come.
+    /// The server's machine has the head, and nothing has come.
     Nothing,
     /// The call's reply has begun. The server may not expect a body any more.
     Reply,
-    /// The server has closed, or will not take the request in this form. It cannot have run.
+    /// The server has closed or vanished, or will not take the request in this form. It cannot have run.
     No,
 }
 
@@ -83,6 +83,7 @@ impl Habit {
     /// Waits for the answer to a head that has just been written.
     pub async fn listen(&self, wire: &mut Wire) -> Heard {
         let (mut deadline, mut heard) = (Instant::now() + self.patience(), Heard::Nothing);
+        let has_vanished = Instant::now() + limits::INVITATION_TIME;
         loop {
             match BackendHead::parse(wire.unread_bytes(), &[]).map(|it| it.map(|it| it.0.status)) {
                 Ok(Some(status @ ..200)) => {
@@ -106,7 +107,12 @@ impl Habit {
             match wire.fill(deadline).await {
                 Ok(()) => deadline = deadline.max(Instant::now() + limits::CROSSING_TIME),
                 Err(_) if wire.unread() > 0 => return Heard::Reply,
-                Err(Fault::TimedOut) if wire.is_quiet() => return Heard::Nothing,
+                Err(Fault::TimedOut) if wire.is_quiet() => match wire.is_unacknowledged() {
+                    false => return Heard::Nothing,
+                    true if Instant::now() >= has_vanished => return Heard::No,
+                    // A living machine may put its acknowledgement off.
+                    true => deadline = Instant::now() + limits::ACKNOWLEDGEMENT_POLL,
+                },
                 // A busy thread's timer can run before it hears what has come.
                 Err(Fault::TimedOut) => deadline = Instant::now() + limits::CROSSING_TIME,
                 Err(_) => return Heard::No,

@@ -1,6 +1,7 @@
 //! Where calls go: pools of backends, connections to them, and their replies.
 
 mod affinity;
+mod ahead;
 mod backend;
 mod early;
 mod invitation;
@@ -12,6 +13,7 @@ mod reply;
 mod rest;
 mod server;
 mod spelling;
+mod spill;
 mod tagging;
 mod tags;
 mod unheard;
@@ -20,6 +22,7 @@ mod unsent;
 mod websocket;
 
 pub(crate) use affinity::Wanted;
+pub(crate) use ahead::Ahead;
 pub use backend::Backend;
 #[cfg(test)]
 pub(crate) use link::tests::begun;

@@ -2,18 +2,22 @@
 
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use quietmeter_meter::Label;
+use tokio::task::unconstrained;
 use tokio::time::Instant;
 
 use super::line::Line;
 use super::link::Sent;
 use super::mask::Mask;
+use super::spill::Spill;
 use super::tagging::Tagged;
 use super::unpack::{self, Unpacker};
-use super::{Name, Pool, Tagging, Wanted};
+use super::{Ahead, Name, Pool, Tagging, Wanted};
+use crate::cause::Cause;
 use crate::http::{BackendHead, Body, Comments, Fault};
 use crate::limits::{self, READ_BYTES};
-use crate::load::holder::Memory;
+use crate::load::holder::{Holder, Memory};
 
 /// A reply whose body is still to be read. Dropping it tells the backend to stop.
 pub(crate) struct BackendReply {
@@ -28,6 +32,8 @@ pub(crate) struct BackendReply {
     tagged: Option<Box<Tagged>>,
     /// If its caller will read it as events.
     comments: Option<Comments>,
+    /// Once its call has had to [wait](Self::bide).
+    spill: Option<Box<Spill>>,
 }
 
 impl BackendReply {
@@ -43,7 +49,8 @@ impl BackendReply {
         head.headers.iter_mut().for_each(|(_, value)| _ = mask.answer(value.to_mut()));
         let label = Label::of(head.header("content-type").unwrap_or_default());
         let comments = (label == Label::Stream && !is_unreadable).then(Comments::default);
-        Self { head, is_unreadable, needs_its_close: false, sent, unpacker, tagged: None, comments }
+        let (needs_its_close, tagged, spill) = Default::default();
+        Self { head, is_unreadable, needs_its_close, sent, unpacker, tagged, comments, spill }
     }
 
     /// Before any of it is read: its caller will read it as events, whatever its label says.
@@ -87,14 +94,92 @@ impl BackendReply {
         &self.sent.server.0.backend.mask
     }
 
+    /// Whether all of it has been given out.
     pub fn is_done(&self) -> bool {
+        self.has_all_come() && !self.is_behind()
+    }
+
+    fn has_all_come(&self) -> bool {
         self.head.body.is_done() && self.unpacker.is_none()
     }
 
-    /// The length of the body, if the backend has declared it.
+    /// Whether its next bytes come from its spill.
+    pub fn is_behind(&self) -> bool {
+        self.spill.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
+    /// Whose fault it is that it has ended in this `fault`.
+    pub fn blame(&self, fault: Fault) -> Cause {
+        match fault {
+            Fault::NoRoom | Fault::Disk => Cause::Gateway,
+            _ => self.spill.as_ref().and_then(|it| it.suspect()).unwrap_or(Cause::Backend),
+        }
+    }
+
+    /// Cancels it for a caller that has left. Had it been bound to break off, this says by whose fault.
+    pub async fn cancel(self) -> Option<Cause> {
+        let (fault, blame) =
+            (self.spill.as_ref().and_then(|it| it.fault), self.blame(Fault::Broken));
+        match fault {
+            Some(fault) => Some(self.blame(fault)),
+            None => (!self.has_all_come() && self.sent.cancel_its_reply().await).then_some(blame),
+        }
+    }
+
+    /// Reads on into its spill until it has ended. The error says whose fault it is that the backend must wait.
+    pub(super) async fn read_ahead(&mut self, holder: &Holder, to: Ahead<'_>) -> Result<(), Cause> {
+        let is_over = |it: &mut Self| it.has_all_come() || it.spill(holder).fault.is_some();
+        let space = match to {
+            Ahead::Disk(space) => space,
+            Ahead::Nowhere(cause) => return is_over(self).then_some(()).ok_or(cause),
+        };
+        loop {
+            let turn = space.short_turn().await;
+            let was_over = is_over(self);
+            match self.spill(holder).make_room(space, was_over).await {
+                _ if was_over => return Ok(()),
+                room => room?,
+            }
+            if unconstrained(self.read_into_its_spill(holder)).now_or_never().is_some() {
+                _ = self.spill(holder).make_room(space, false).await;
+            } else {
+                drop(turn);
+                self.read_into_its_spill(holder).await;
+            }
+        }
+    }
+
+    async fn read_into_its_spill(&mut self, holder: &Holder) {
+        let mut data = Vec::new();
+        match self.read(&mut data, Instant::now() + limits::BACKEND_TIME).await {
+            Ok(()) => self.spill(holder).push(&data),
+            Err(fault) => self.spill(holder).fault = Some(fault),
+        }
+    }
+
+    pub(super) fn held_up_by(&mut self, cause: Cause, holder: &Holder) {
+        self.spill(holder).held_up_by(cause);
+    }
+
+    /// Lets go of what has piled up unread, and so breaks off behind what has been read.
+    pub(super) fn abandon(&mut self, holder: &Holder) {
+        if let Line::Shared(shared) = &mut self.sent.line {
+            shared.stream.discard();
+            self.spill(holder).fault = Some(Fault::NoRoom);
+        }
+        holder.has_let_go();
+    }
+
+    fn spill(&mut self, holder: &Holder) -> &mut Spill {
+        self.spill.get_or_insert_with(|| Spill::new(holder.memory()).into())
+    }
+
+    /// How much of the body has yet to be given out, if the backend has declared its length.
     pub fn length(&self) -> Option<u64> {
         match self.head.body {
-            Body::Length(bytes) if self.unpacker.is_none() => Some(bytes),
+            Body::Length(bytes) if self.unpacker.is_none() => {
+                Some(bytes + self.spill.as_ref().map_or(0, |it| it.bytes() as u64))
+            }
             _ => None,
         }
     }
@@ -105,7 +190,7 @@ impl BackendReply {
     }
 
     /// What has piled up in the gateway's memory while nobody reads it. The task is woken if it grows.
-    pub fn watch_unread(&mut self, cx: &std::task::Context) -> usize {
+    pub(super) fn watch_unread(&mut self, cx: &std::task::Context) -> usize {
         self.sent.line.watch_unread(cx)
     }
 
@@ -145,6 +230,9 @@ impl BackendReply {
     /// The part of the body that has been read from the socket, without waiting.
     pub fn arrived(&mut self) -> Result<Vec<u8>, Fault> {
         let mut data = Vec::new();
+        if self.is_behind() {
+            return Ok(data);
+        }
         let packed = self.unpacker.as_mut().map_or(&mut data, |unpacker| &mut unpacker.packed);
         self.sent.line.take_body(&mut self.head.body, packed)?;
         self.unpack(&mut data)?;
@@ -182,25 +270,28 @@ impl BackendReply {
         self.sent.line.units_trailer().await
     }
 
-    /// Reads on into `body` until the reply is whole, or `body` has `enough`.
+    /// Reads on into `body` until the reply is whole, or `body` has `enough`. It may wait for memory `on` a disk.
     pub async fn collect(
         &mut self,
         body: &mut Vec<u8>,
         enough: usize,
-        memory: &mut Memory,
+        (memory, on): (&mut Memory, Ahead<'_>),
     ) -> Result<(), Fault> {
         const LIMIT: usize = limits::REPLY_BYTES;
-        let mut decoder = memory.holder().memory();
+        let (holder, mut decoder) = (memory.holder().clone(), memory.holder().memory());
         while !self.is_done() && body.len() < enough {
             decoder.set(self.decoder_bytes());
             // All at once if the length is known, so that no two replies wait on each other's half.
             let left = self.length().map(|left| left.min(LIMIT as u64 + 1) as usize);
-            let ahead = left.unwrap_or(body.len().min(2 * READ_BYTES)).min(enough - body.len());
+            let ahead =
+                left.unwrap_or_else(|| self.likely_next(body.len())).min(enough - body.len());
             if body.len() + ahead.min(left.unwrap_or(0)) > LIMIT {
                 return Err(Fault::TooLarge { what: "the reply, in bytes,", limit: LIMIT });
             }
-            if !memory.reserve(body, ahead, LIMIT).await {
-                return Err(Fault::NoRoom);
+            tokio::select! {
+                biased;
+                fits = memory.reserve(body, ahead, LIMIT) => fits.then_some(()).ok_or(Fault::NoRoom)?,
+                never = async { Box::pin(self.bide(&holder, on)).await } => match never {},
             }
             let before = body.len();
             self.append_to(body).await?;
@@ -210,6 +301,18 @@ impl BackendReply {
             }
         }
         Ok(())
+    }
+
+    /// The room that is needed to read on, after so many bytes of a body of unknown length.
+    fn likely_next(&self, bytes: usize) -> usize {
+        let Line::Shared(shared) = &self.sent.line else { return bytes.min(2 * READ_BYTES) };
+        match bytes + shared.stream.unread() {
+            // Reading this opens its whole window.
+            come if come >= limits::OPENING_WINDOW as usize / 2 => {
+                limits::MULTIPLEXING.window as usize
+            }
+            _ => bytes,
+        }
     }
 
     /// As [`Self::next`], into a buffer that is used again. Dropping the future loses nothing.
@@ -222,8 +325,15 @@ impl BackendReply {
 
     /// The same, for bytes that have yet to be [dressed](Self::dress).
     pub async fn append_raw(&mut self, data: &mut Vec<u8>, deadline: Instant) -> Result<(), Fault> {
+        match self.spill.as_mut().filter(|it| !it.is_empty()) {
+            Some(spill) => Box::pin(spill.pop(data)).await,
+            None => self.read(data, deadline).await,
+        }
+    }
+
+    async fn read(&mut self, data: &mut Vec<u8>, deadline: Instant) -> Result<(), Fault> {
         let before = data.len();
-        while data.len() == before && !self.is_done() {
+        while data.len() == before && !self.has_all_come() {
             let (line, body) = (&mut self.sent.line, &mut self.head.body);
             match &mut self.unpacker {
                 None => line.read_body(body, data, deadline).await?,
@@ -235,9 +345,10 @@ impl BackendReply {
             }
             self.unpack(data)?;
         }
+        self.spill.iter_mut().for_each(|it| it.has_sent(data.len() - before));
         if self.needs_its_close
             && matches!(&self.sent.line, Line::Own(wire) if wire.has_closed_abruptly)
-            && self.is_done()
+            && self.has_all_come()
         {
             return Err(Fault::Malformed("it has no length, and its TLS had no close_notify"));
         }

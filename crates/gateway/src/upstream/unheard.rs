@@ -1,6 +1,6 @@
-//! Whether a connection in HTTP/1.1 had died unseen when its call was stopped.
+//! Whether a connection had died unseen when its call was stopped.
 //!
-//! It has no ping. But the close that cancels the call is acknowledged by the server's kernel.
+//! HTTP/1.1 has no ping. But the close that cancels the call is acknowledged by the server's kernel.
 
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +20,19 @@ impl Sent {
             return Err(Fault::TimedOut);
         }
         Ok(())
+    }
+
+    /// As [`Self::cancel`], once its reply has begun.
+    pub(super) async fn cancel_its_reply(mut self) -> bool {
+        match &mut self.line {
+            // A live server may leave a body unread, and no close would get past that.
+            Line::Own(wire) => wire.is_quiet() && !wire.is_unacknowledged() && self.cancel().await,
+            _ => {
+                let written = self.written.again();
+                drop(self);
+                written.went_unheard().await
+            }
+        }
     }
 
     /// Cancels a call that has not stirred, and says whether it would have failed had its caller stayed.

@@ -4,6 +4,7 @@ extern crate quietmeter_confine as parking_lot;
 
 mod admission;
 mod affinity;
+mod breaks;
 mod cheats;
 mod client;
 mod folded;

@@ -69,7 +69,7 @@ fn in_http1(key: &SealingKey, call: &Call) -> Vec<u8> {
 }
 
 /// The first bytes of a body, or all that come before its break.
-async fn first(bytes: usize, body: &mut Incoming) -> String {
+pub async fn first(bytes: usize, body: &mut Incoming) -> String {
     let mut got = Vec::new();
     while got.len() < bytes
         && let Ok(frame) = soon(body.frame()).await.expect("it must not end in good order")
@@ -453,38 +453,6 @@ async fn streams_that_wait_for_a_slow_link_count_as_what_they_hold_and_none_is_c
         assert_eq!(rig.charge(&reply), rig.charge(&unhindered));
         assert_eq!(reply.body_without_ticket(), unhindered.body_without_ticket());
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_stalled_reader_that_must_give_way_loses_its_connection_and_not_its_answer() {
-    let rig = Rig::with_epoch(Duration::from_hours(24)).await;
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let backend =
-        Backend::new(&format!("http://{}", listener.local_addr().unwrap()), None).unwrap();
-    let pool = BackendPool {
-        check_period: Duration::from_hours(1),
-        ..BackendPool::new("default", vec![backend])
-    };
-    // It has room for one such reply, and not for two.
-    let gateway = rig.gateway_to(vec![pool], |config| config.memory = 24 << 20).await;
-    let stage @ Stage { rig, gateway, .. } = &Stage { rig, gateway, listener };
-    let answer = json!({"choices": ["long ".repeat(1_150_000)], "usage": usage(7)}).to_string();
-    let reply = format!(
-        "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{answer}",
-        answer.len()
-    );
-    let (call, mut turns) = Turns::of(rig, gateway, Call::chat("hi"));
-    let narrow = tokio::net::TcpSocket::new_v4().unwrap();
-    narrow.set_recv_buffer_size(64 << 10).unwrap();
-    let narrow = narrow.connect(gateway.address.parse().unwrap()).await.unwrap();
-    let (mut stalled, ()) = tokio::join!(call.over(narrow), async {
-        stage.request().await.0.write_all(reply.as_bytes()).await.unwrap()
-    });
-    assert!(stage.exchange(Call::chat("hi"), &reply).await.0.body == answer);
-    let mut got = first(usize::MAX, stalled.body_mut()).await;
-    let rest = turns.next(RESUME_PATH, got.len()).to(gateway).await;
-    got += &rest.body;
-    assert!(got == answer && rig.charge(&rest) > BASE_FEE);
 }
 
 #[tokio::test(flavor = "multi_thread")]

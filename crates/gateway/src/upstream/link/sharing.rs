@@ -56,6 +56,11 @@ impl Written {
         Self(Some((client.clone(), Instant::now())))
     }
 
+    /// As if it had been written now.
+    pub fn again(&self) -> Self {
+        self.0.as_ref().map(|(client, _)| Self::to(client)).unwrap_or_default()
+    }
+
     /// Whether the connection ends with no word since. The call would then have failed had its caller
     /// stayed, so leaving costs no more than that. A new connection would show nothing sooner, since
     /// another process may answer it.
