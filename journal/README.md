@@ -83,6 +83,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [A wallet that survives damage at any age](wallet-damage.md). A spare of the state, since the store forgets old spends.
 - [What the wallet tells an app](telling-apps.md). Cost, balance and tokens, and who counts them.
 - [Paying in by stablecoin, and gifts](paying-in.md). One file for each order, a nonce that pays once, and top-ups that date no call.
+- [Every payment ends as a deposit or a debt](every-payment-ends.md). The billing node reads the chain, and keeps its place on its own disk.
 - [Three changes of format that were not made](last-formats.md). Spend version 4 for calls, the end of page version 1, and the known losses.
 - [Telling a customer where to pay, and taking the payment](checkout.md). A signed checkout link, and an example for Stripe.
 - [Four suspected bugs that the manual describes](repeats-and-waits-as-documented.md). Each was run, and none breaks a promise.

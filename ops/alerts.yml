@@ -266,6 +266,22 @@ groups:
         annotations:
           summary: "A customer has paid in stablecoin and got no credit"
           runbook: docs/recover.md#paymentsowed
+      - alert: OrdersStuck
+        expr: >-
+          quietmeter_billing_stuck > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Orders that may have been paid cannot be finished at {{ $labels.instance }}"
+          runbook: docs/recover.md#ordersstuck
+      - alert: PaymentsHindered
+        expr: >-
+          quietmeter_billing_failing == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the {{ $labels.need }}, which payments need"
+          runbook: docs/recover.md#paymentshindered
       - alert: AuditOverdue
         expr: >-
           max(quietmeter_ledger_audit_age_seconds * quietmeter_ledger_leader) > 2 * 86400

@@ -1,13 +1,13 @@
 //! The records, and which of them are under way.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, ensure};
 use quietmeter_protocol::Commitment;
-use quietmeter_x402::{Account, Word};
+use quietmeter_x402::{Account, Terms, Word};
 use tokio::sync::watch;
 
-use crate::record::{Due, Id, Record, Source};
+use crate::record::{Debt, Due, Id, Record, Source};
 
 /// Where records last through a crash.
 pub trait Shelf {
@@ -15,6 +15,10 @@ pub trait Shelf {
     fn get(&self, id: Id) -> Result<Option<Record>>;
     /// All at once, and durably. After an error, it may or may not have happened.
     fn put(&self, id: Id, record: Option<&Record>) -> Result<()>;
+
+    /// The last block up to which every payment on these terms has been accounted for.
+    fn place(&self, terms: &Terms) -> Result<Option<u64>>;
+    fn put_place(&self, terms: &Terms, block: u64) -> Result<()>;
 }
 
 /// Closes when its record is no longer under way. It holds the transaction that paid, once one has.
@@ -30,13 +34,16 @@ pub struct Book<S> {
     shelf: S,
     /// By commitment, as the ledger knows deposits. Many codes spell each.
     live: HashMap<Commitment, Live>,
+    /// With their codes. The operator's command may have marked any as returned since.
+    debts: BTreeMap<Id, Option<Commitment>>,
     /// Set once a write has failed. Only a restart can tell what is stored then.
     pub is_broken: watch::Sender<bool>,
 }
 
 impl<S: Shelf> Book<S> {
     pub fn open(shelf: S) -> Result<Self> {
-        let mut book = Self { shelf, live: HashMap::new(), is_broken: watch::Sender::default() };
+        let (live, debts, is_broken) = Default::default();
+        let mut book = Self { shelf, live, debts, is_broken };
         for id in book.shelf.ids()? {
             if let Some(record) = book.shelf.get(id)? {
                 book.index(id, &record)?;
@@ -59,6 +66,7 @@ impl<S: Shelf> Book<S> {
         if let (Some(code), None) = (old.and_then(Record::code), new.and_then(Record::code)) {
             self.live.remove(&code.commitment);
         }
+        self.debts.remove(&id);
         if let Some(record) = new {
             self.index(id, record).expect("a code is reserved before its record is made");
         }
@@ -66,6 +74,11 @@ impl<S: Shelf> Book<S> {
     }
 
     fn index(&mut self, id: Id, record: &Record) -> Result<()> {
+        match record {
+            Record::Owed(debt) => _ = self.debts.insert(id, debt.code.map(|it| it.commitment)),
+            Record::Returned => _ = self.debts.insert(id, None),
+            _ => {}
+        }
         let Some(code) = record.code() else { return Ok(()) };
         let payer =
             if let Record::Open(it) = record { Some(it.signed.authorization.from) } else { None };
@@ -81,6 +94,32 @@ impl<S: Shelf> Book<S> {
     /// Of the record that holds this code, if one does.
     pub fn progress(&self, code: Commitment) -> Option<Progress> {
         self.live.get(&code).map(|live| live.progress.subscribe())
+    }
+
+    pub fn shelf(&self) -> &S {
+        &self.shelf
+    }
+
+    /// Those that are owed, or returned without the ledger knowing.
+    pub fn debts(&self) -> impl Iterator<Item = Id> {
+        self.debts.keys().copied()
+    }
+
+    /// How many of those stand. One that cannot be read does.
+    pub fn owed(&self) -> usize {
+        self.debts()
+            .filter(|id| !matches!(self.get(*id), Ok(None | Some(Record::Returned))))
+            .count()
+    }
+
+    /// What is owed for a payment that was meant for this code.
+    pub fn debt_of(&self, code: Commitment) -> Result<Option<Debt>> {
+        for (id, _) in self.debts.iter().filter(|it| *it.1 == Some(code)) {
+            if let Some(Record::Owed(debt)) = self.get(*id)? {
+                return Ok(Some(debt));
+            }
+        }
+        Ok(None)
     }
 
     pub fn live(&self) -> impl ExactSizeIterator<Item = Id> {

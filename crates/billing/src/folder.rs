@@ -9,12 +9,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use quietmeter_protocol::{DeploymentId, Money};
+use quietmeter_x402::Terms;
 use serde::{Deserialize, Serialize};
 
 use crate::book::Shelf;
 use crate::record::{Debt, Gift, Id, Record};
 
 const LABEL: &str = "billing.json";
+/// It sorts before the records, so a backup that goes by name never has a later place than its records.
+const PLACE: &str = "chain.json";
 const RECORDS: &str = "records";
 
 /// What the node that last ran here took.
@@ -23,6 +26,14 @@ struct Label {
     version: u8,
     deployment: DeploymentId,
     deposits: [Money; 2],
+}
+
+/// How far the chain has been read.
+#[derive(Serialize, Deserialize)]
+struct Place {
+    version: u8,
+    terms: Terms,
+    block: u64,
 }
 
 /// A billing node's data directory.
@@ -90,10 +101,28 @@ impl Folder {
         Ok(debts)
     }
 
-    /// Strikes off a debt that the operator has paid back. The chain has long refused its nonce.
+    /// The orders and gifts that are under way, each with its amount and what it waits for.
+    pub fn under_way(&self) -> Result<Vec<(Id, Money, &'static str)>> {
+        let mut all = Vec::new();
+        for id in self.ids()? {
+            match self.get(id)? {
+                Some(Record::Open(order)) => all.push((id, order.amount, "the chain")),
+                Some(Record::Paid(due)) => all.push((id, due.amount, "the ledger")),
+                _ => {}
+            }
+        }
+        Ok(all)
+    }
+
+    /// Whether only this disk knows that the debt has been paid back. A running node soon tells the ledger.
+    pub fn alone_knows_returned(&self, id: Id) -> Result<bool> {
+        Ok(self.get(id)? == Some(Record::Returned))
+    }
+
+    /// Strikes off a debt that the operator has paid back.
     pub fn strike_off(&self, id: Id) -> Result<()> {
         ensure!(matches!(self.get(id)?, Some(Record::Owed(_))), "nothing is owed under that id");
-        self.put(id, None)
+        self.put(id, Some(&Record::Returned))
     }
 
     fn names(&self) -> Result<Vec<String>> {
@@ -131,6 +160,23 @@ impl Shelf for Folder {
         }
         .with_context(|| format!("cannot write {}", path.display()))
     }
+
+    fn place(&self, terms: &Terms) -> Result<Option<u64>> {
+        let path = self.0.join(PLACE);
+        let text = match fs::read(&path) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let place = serde_json::from_slice(&text).ok().filter(|it: &Place| it.version == 1);
+        let place = place.with_context(|| format!("{} is damaged: delete it", path.display()))?;
+        Ok((place.terms == *terms).then_some(place.block))
+    }
+
+    fn put_place(&self, terms: &Terms, block: u64) -> Result<()> {
+        let (path, place) = (self.0.join(PLACE), Place { version: 1, terms: terms.clone(), block });
+        quietmeter_files::replace(&path, serde_json::to_vec(&place)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
 }
 
 #[cfg(test)]
@@ -150,7 +196,7 @@ mod tests {
             }
         }
         assert!(
-            Record::from_bytes(br#"{"state":"gift","amount":1,"until":1,"version":2}"#).is_err()
+            Record::from_bytes(br#"{"state":"gift","amount":1,"until":1,"version":3}"#).is_err()
         );
         Ok(())
     }

@@ -9,6 +9,7 @@ mod outside;
 mod record;
 mod serve;
 mod till;
+mod upkeep;
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
@@ -23,12 +24,10 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use self::book::Shelf;
 pub use self::folder::Folder;
 use self::outside::Outside;
-use self::record::Record;
 pub use self::record::{Debt, Gift, Id};
-use self::till::{Step, Till, World};
+use self::till::{Step, Till};
 
 /// The present certificate, which may be renewed while the node runs.
 pub type Certificate = Arc<dyn Fn() -> Arc<rustls::ServerConfig> + Send + Sync>;
@@ -79,18 +78,10 @@ pub async fn run(
     for id in node.till.book.lock().live() {
         tokio::spawn(node.clone().drive(id));
     }
-    let check = async {
-        if let Some(stablecoin) = &node.config.stablecoin
-            && let Err(cause) = node.till.world.confirmed(&stablecoin.terms).await
-        {
-            tracing::error!("payments are refused for now: {cause:#}");
-        }
-        node.keep_sweeping(&folder).await
-    };
     ready.send_replace(true);
     tokio::select! {
         never = serve::accept(listener, &node) => match never {},
-        never = check => match never {},
+        never = node.keep_up(&folder) => match never {},
         _ = is_broken.wait_for(|it| *it) => bail!("cannot save a record in {}", node.config.data_dir.display()),
         () = stop.cancelled() => Ok(()),
     }
@@ -110,53 +101,21 @@ impl Node {
                 }
                 is_due
             };
-            match self.till.advance(id, may_settle).await {
+            let failure = match self.till.advance(id, may_settle).await {
                 Ok(Step::Ended) => break,
                 Ok(Step::Moved) => continue,
-                Ok(Step::Waiting) => {}
-                Err(cause) => {
-                    metrics::counter!("quietmeter_billing_failures_total").increment(1);
-                    let failure = format!("{cause:#}");
-                    if std::mem::replace(&mut last_failure, failure) != last_failure {
-                        tracing::warn!("an order waits: {last_failure}");
-                    }
+                Ok(Step::Waiting(failure)) => failure,
+                Err(cause) => Some(cause),
+            };
+            if let Some(cause) = failure {
+                metrics::counter!("quietmeter_billing_failures_total").increment(1);
+                if std::mem::replace(&mut last_failure, format!("{cause:#}")) != last_failure {
+                    tracing::warn!("an order waits: {last_failure}");
                 }
             }
             sleep(pause).await;
             pause = (2 * pause).min(limits::POLL[1]);
         }
         metrics::gauge!("quietmeter_billing_under_way").decrement(1);
-        if let Ok(Some(Record::Owed(_))) = self.till.book.lock().get(id) {
-            metrics::gauge!("quietmeter_billing_owed").increment(1);
-            tracing::error!("a payment bought nothing: `quietmeter owed` lists it");
-        }
-    }
-
-    /// Deletes what need no longer be remembered, and counts the debts.
-    async fn keep_sweeping(&self, folder: &Folder) -> std::convert::Infallible {
-        let sweep = async || {
-            let mut debts = 0;
-            for id in folder.ids()? {
-                match folder.get(id)? {
-                    // While the ledger is away, it stands.
-                    Some(Record::Owed(debt)) => {
-                        debts += u32::from(self.till.review(id, &debt).await.unwrap_or(true));
-                    }
-                    Some(old) if old.is_forgettable(self.till.world.now()) => {
-                        self.till.book.lock().replace(id, Some(&old), None)?;
-                    }
-                    _ => {}
-                }
-                tokio::task::yield_now().await;
-            }
-            anyhow::Ok(debts)
-        };
-        loop {
-            match sweep().await {
-                Ok(debts) => metrics::gauge!("quietmeter_billing_owed").set(debts),
-                Err(cause) => tracing::error!("{cause:#}"),
-            }
-            sleep(limits::SWEEP_PERIOD).await;
-        }
     }
 }

@@ -25,10 +25,20 @@ pub const WAIT: Duration = Duration::from_secs(20);
 /// For one answer of the chain, the facilitator or a ledger node.
 pub const ANSWER_TIME: Duration = Duration::from_secs(20);
 pub const ANSWER_BYTES: usize = 16 << 20;
-/// The blocks in one search of the chain's logs. Public nodes refuse wide ones.
-pub const BLOCKS_AT_ONCE: u64 = 500;
+/// The most blocks in one search of the chain's logs. Where a node refuses that, fewer are tried.
+pub const BLOCKS_AT_ONCE: u64 = 2000;
+/// How many earlier blocks a disk's first reading of the chain takes in: five hours on Base, and a day on Ethereum.
+pub const LOOK_BACK: u64 = 10_000;
 /// Between looks at the chain for one order. The pause doubles from the first to the second.
 pub const POLL: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
 /// Between two requests to settle one order. A repeat may cost the facilitator a failed transaction.
 pub const SETTLE_AGAIN: Duration = Duration::from_secs(20);
-pub const SWEEP_PERIOD: Duration = Duration::from_hours(1);
+/// Between two readings of the chain's new payments, and two checks of the facilitator.
+pub const CHECK_PERIOD: Duration = Duration::from_secs(15);
+/// Between two counts of the debts and the stuck orders.
+pub const COUNT_PERIOD: Duration = Duration::from_secs(1);
+/// An order is stuck once each of its steps has failed for so long,
+pub const STUCK_IF_FAILING: Duration = Duration::from_secs(20);
+/// or once it has been under way for so long. Clients sign for five minutes.
+pub const STUCK_IF_WAITING: Duration = Duration::from_mins(20);
+pub const SWEEP_PERIOD: Duration = Duration::from_hours(24);

@@ -3,6 +3,7 @@
 //! ```text
 //! an order: Open -> Paid     it is deleted if it lapses unpaid, and Owed if the ledger refuses it
 //! a gift:   Gift -> Paid     it is a Gift again if the ledger refuses it
+//! a debt:   Owed -> Returned it is deleted once the ledger knows that
 //! ```
 //!
 //! Once it has funded a code it is deleted (promise 5). Only the ledger remembers that, so no copy of a record can fund another.
@@ -14,7 +15,7 @@ use quietmeter_protocol::{DepositCode, Money, is_blank};
 use quietmeter_x402::{Account, Authorization, Signed, Terms, Word};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
 const GIFT_PREFIX: &str = "gift-";
 const DAY: u64 = 86_400;
 
@@ -39,6 +40,8 @@ pub enum Record {
     /// The ledger may have been told to deposit it.
     Paid(Due),
     Owed(Debt),
+    /// The operator has paid it back. Since version 2.
+    Returned,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,13 +74,13 @@ pub enum Source {
 /// Money that was taken, and bought nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Debt {
-    /// For asking the ledger whether another copy of the node has funded a code with it since.
-    #[serde(with = "as_text")]
-    pub code: DepositCode,
+    /// It takes no further payment while this is owed. Since version 2 there may be none, if the order was lost.
+    #[serde(default, with = "as_text::optional")]
+    pub code: Option<DepositCode>,
     pub amount: Money,
     pub payer: Account,
     pub transaction: Word,
-    /// The ledger's refusal.
+    /// Why it was not deposited.
     pub cause: String,
 }
 
@@ -87,7 +90,7 @@ impl Record {
         match self {
             Self::Open(order) => Some(order.code),
             Self::Paid(due) => Some(due.code),
-            Self::Gift { .. } | Self::Owed(_) => None,
+            Self::Gift { .. } | Self::Owed(_) | Self::Returned => None,
         }
     }
 
@@ -97,13 +100,16 @@ impl Record {
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut json = serde_json::to_value(self).expect("a record is plain data");
-        json["version"] = VERSION.into();
+        // The oldest that can hold it, so that a node can return to the release before.
+        let is_new = matches!(self, Self::Returned | Self::Owed(Debt { code: None, .. }));
+        json["version"] = if is_new { VERSION } else { 1 }.into();
         format!("{json}\n").into()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> anyhow::Result<Self> {
         let json: serde_json::Value = serde_json::from_slice(bytes)?;
-        anyhow::ensure!(json["version"] == VERSION, "it is not of version {VERSION}");
+        let is_known = json["version"].as_u64().is_some_and(|it| (1..=VERSION).contains(&it));
+        anyhow::ensure!(is_known, "it is damaged, or of a later release");
         Ok(serde_json::from_value(json)?)
     }
 }
@@ -115,7 +121,7 @@ impl Due {
         match self.source {
             Source::Gift { until } => Record::Gift { amount, until },
             Source::Chain { payer, transaction } => {
-                Record::Owed(Debt { code, amount, payer, transaction, cause })
+                Record::Owed(Debt { code: Some(code), amount, payer, transaction, cause })
             }
         }
     }
@@ -123,8 +129,12 @@ impl Due {
 
 impl Id {
     /// The token takes one transfer for each payer and nonce, so one order must have it.
-    pub fn of_order(Authorization { from, nonce, .. }: &Authorization) -> Self {
-        Self(blake3::derive_key("quietmeter billing order 1", &[&from.0[..], &nonce.0].concat()))
+    pub fn of_nonce(payer: Account, nonce: Word) -> Self {
+        Self(blake3::derive_key("quietmeter billing order 1", &[&payer.0[..], &nonce.0].concat()))
+    }
+
+    pub fn of_order(authorization: &Authorization) -> Self {
+        Self::of_nonce(authorization.from, authorization.nonce)
     }
 
     pub fn of_gift(gift: &Gift) -> Self {
@@ -175,5 +185,23 @@ mod as_text {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<DepositCode, D::Error> {
         String::deserialize(from)?.parse().map_err(de::Error::custom)
+    }
+
+    pub mod optional {
+        use super::*;
+
+        pub fn serialize<S: Serializer>(
+            it: &Option<DepositCode>,
+            to: S,
+        ) -> Result<S::Ok, S::Error> {
+            it.map(|code| code.to_string()).serialize(to)
+        }
+
+        pub fn deserialize<'de, D: Deserializer<'de>>(
+            from: D,
+        ) -> Result<Option<DepositCode>, D::Error> {
+            let text = Option::<String>::deserialize(from)?;
+            text.map(|it| it.parse().map_err(de::Error::custom)).transpose()
+        }
     }
 }

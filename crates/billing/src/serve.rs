@@ -157,7 +157,10 @@ async fn follow(node: &Arc<Node>, code: DepositCode, offer: &Offer) -> Result<Re
     loop {
         let answer = {
             let _place = node.admissions.try_acquire().map_err(|_| busy())?;
-            node.till.offer(code, offer).await
+            // After a restore it may have much of the chain to search.
+            let answer =
+                timeout_at(deadline + limits::WAIT / 4, node.till.offer(code, offer)).await;
+            answer.unwrap_or_else(|_| Err(anyhow::anyhow!("it was not judged in time")))
         };
         let progress = match answer {
             Ok(Answer::Begun(id, progress)) => {

@@ -106,3 +106,20 @@ tests:
       - {expr: *firing, eval_time: 10m, exp_samples: &owed [{labels: '{alertname="PaymentsOwed"}', value: 1}]}
       - {expr: *firing, eval_time: 180m, exp_samples: *owed}
       - {expr: *firing, eval_time: 181m, exp_samples: []}
+
+  - name: an order that waits is raised, and so is what hinders payments
+    interval: 1m
+    input_series:
+      - {series: 'quietmeter_ledger_leader{instance="l"}', values: 1x40}
+      - {series: 'quietmeter_ready{instance="g"}', values: 1x40}
+      - {series: 'quietmeter_info{instance="g",role="gateway"}', values: 1x40}
+      - {series: 'quietmeter_billing_stuck{instance="b"}', values: 0x9 1x20 0x9}
+      - {series: 'quietmeter_billing_failing{instance="b",need="chain"}', values: 0x9 1x20 0x9}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="OrdersStuck"}', value: 1}
+          - {labels: '{alertname="PaymentsHindered"}', value: 1}
+      - {expr: *firing, eval_time: 35m, exp_samples: []}

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, readFileSync, readdirSync, renameSync, writeFileSync } from "node:fs";
+import { cpSync, readFileSync, readdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { dirname } from "node:path";
 import { env, kill } from "node:process";
 import { after, afterEach, test } from "node:test";
@@ -98,9 +98,9 @@ let before = [0, 0];
 async function books(received, funded = received) {
   await until(() => !records().some(isUnderWay));
   const units = await chain.readContract({ ...token, functionName: "balanceOf", args: [payee.address] });
-  const [earlier, now] = [before, [Number(units) / 1e6, JSON.parse((await command("audit", ...cluster, "--json")).stdout).deposited / 1e9]];
+  const [earlier, now] = [before, [Number(units) * 1e3, JSON.parse((await command("audit", ...cluster, "--json")).stdout).deposited]];
   before = now;
-  assert.deepEqual(now.map((sum, at) => sum - earlier[at]), [received, funded]);
+  assert.deepEqual(now.map((sum, at) => (sum - earlier[at]) / 1e9), [received, funded]);
 }
 afterEach(() => Object.assign(stage, { mines: true, watch() {} }));
 
@@ -238,7 +238,28 @@ test("a payment that the ledger refuses is listed as owed", patience, async () =
   await books(5, 5);
   const [, id, transaction] = run("owed", ...cluster).match(new RegExp(`^(\\w+) \\$5.00 to ${payer.address}, paid in (\\w+)`));
   assert.ok(error.message.includes(transaction));
-  assert.equal(run("owed", "--data", billing.data_dir, "--returned", id), "");
+  assert.equal((await final(stock, "/topup", { code, dollars: 5 }))[1].error.code, "owed");
+
+  const [folder, backup] = [`${billing.data_dir}/records`, `${home}/with-debt`];
+  cpSync(folder, backup, { recursive: true });
+  assert.equal((await command("owed", "--data", billing.data_dir, "--returned", id)).stdout, "");
+  await crash(() => cpSync(backup, folder, { recursive: true }));
+  await until(() => run("owed", ...cluster) === "");
+  assert.equal((await final(fetch, "/topup", { code: newCode(), dollars: 5 }, header))[1].error.code, "used");
+  await books(0, 1e-9);
+});
+
+test("a payment whose order is lost is listed as owed, though nobody asks", patience, async () => {
+  const code = newCode();
+  const [header] = await authorization(code, 2);
+  const lose = () => readdirSync(`${billing.data_dir}/records`).forEach((name) => rmSync(`${billing.data_dir}/records/${name}`));
+  await Promise.all([at("after settle", () => crash(lose)), post(fetch, "/topup", { code, dollars: 2 }, header).catch(() => {})]);
+  await until(() => records().some((record) => record.state === "owed"));
+  // Anyone can read the authorization on the chain.
+  assert.equal((await final(fetch, "/topup", { code: newCode(), dollars: 2 }, header))[1].error.code, "owed");
+  const [, id] = run("owed", ...cluster).match(new RegExp(`^(\\w+) \\$2.00 to ${payer.address}`));
+  await command("owed", ...cluster, "--returned", id);
+  await books(2, 1e-9);
 });
 
 test("a gift is claimed once", patience, async () => {

@@ -8,13 +8,10 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
+use super::events::{self, CANCELLED, Log, TRANSFER, USED};
 use super::{Outside, post, text};
-use crate::record::Order;
+use crate::record::{Id, Order};
 use crate::till::{Block, Use};
-
-const USED: &str = "AuthorizationUsed(address,bytes32)";
-const CANCELLED: &str = "AuthorizationCanceled(address,bytes32)";
-const TRANSFER: &str = "Transfer(address,address,uint256)";
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(try_from = "String")]
@@ -26,16 +23,6 @@ impl TryFrom<String> for Quantity {
     fn try_from(text: String) -> Result<Self, Self::Error> {
         u64::from_str_radix(text.trim_start_matches("0x"), 16).map(Self)
     }
-}
-
-#[derive(PartialEq, Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Log {
-    address: Account,
-    topics: Vec<Word>,
-    data: String,
-    block_hash: Word,
-    transaction_hash: Word,
 }
 
 #[derive(Deserialize)]
@@ -100,34 +87,56 @@ impl Outside {
         Ok(self.call(token, function, &arguments, &quantity(block)).await? != 0.into())
     }
 
-    pub(super) async fn search_logs(
+    async fn logs(
+        &self,
+        terms: &Terms,
+        topics: Value,
+        blocks: RangeInclusive<u64>,
+    ) -> Result<Vec<Log>> {
+        let (from, to) = (quantity(*blocks.start()), quantity(*blocks.end()));
+        let filter = json!({"address": terms.token.address, "fromBlock": from, "toBlock": to, "topics": topics});
+        self.rpc("eth_getLogs", json!([filter])).await
+    }
+
+    /// The nonces that the payer of `log` used in its transaction.
+    async fn uses_beside(&self, log: &Log, terms: &Terms) -> Result<Vec<Use>> {
+        let (_, payer, _) =
+            log.event().context("the chain's node gave a log that was not asked for")?;
+        let Receipt { logs } =
+            self.rpc("eth_getTransactionReceipt", json!([log.transaction_hash])).await?;
+        ensure!(logs.contains(log), "a receipt lacks its own log");
+        events::uses(&logs, terms, payer)
+            .with_context(|| format!("cannot read the transaction {}", log.transaction_hash))
+    }
+
+    pub(super) async fn search_for_nonce(
         &self,
         order: &Order,
         blocks: RangeInclusive<u64>,
     ) -> Result<Option<Use>> {
-        let (asked, token) = (&order.signed.authorization, order.terms.token.address);
-        let filter = json!({
-            "address": token, "fromBlock": quantity(*blocks.start()), "toBlock": quantity(*blocks.end()),
-            "topics": [[keccak([USED]), keccak([CANCELLED])], Word::from(asked.from), asked.nonce],
-        });
-        let logs: Vec<Log> = self.rpc("eth_getLogs", json!([filter])).await?;
-        let Some(event) = logs.first() else { return Ok(None) };
-        let transaction = event.transaction_hash;
-        let Receipt { logs } = self.rpc("eth_getTransactionReceipt", json!([transaction])).await?;
-        let at = logs.iter().position(|log| log == event).context("a receipt lacks its own log")?;
-        // Only the very next log is the transfer that this nonce allowed. Any other may be another order's.
-        let topics = [keccak([TRANSFER]), asked.from.into(), order.terms.payee.into()];
-        let is_ours = |log: &&Log| {
-            event.topics.first() == Some(&keccak([USED]))
-                && log.address == token
-                && log.topics == topics
+        let asked = &order.signed.authorization;
+        let topics = json!([[*USED, *CANCELLED], Word::from(asked.from), asked.nonce]);
+        let Some(log) = self.logs(&order.terms, topics, blocks).await?.pop() else {
+            return Ok(None);
         };
-        let received = match logs.get(at + 1).filter(is_ours) {
-            Some(log) => {
-                log.data.parse::<Word>().map_err(anyhow::Error::msg)?.number().unwrap_or(u64::MAX)
-            }
-            None => 0,
-        };
-        Ok(Some(Use { transaction, received }))
+        let (id, transaction) = (Id::of_order(asked), log.transaction_hash);
+        if log.topics.first() == Some(&CANCELLED) {
+            return Ok(Some(Use { id, payer: asked.from, transaction, received: 0 }));
+        }
+        let used = self.uses_beside(&log, &order.terms).await?.into_iter().find(|it| it.id == id);
+        used.context("the chain's node gave a log that was not asked for").map(Some)
+    }
+
+    pub(super) async fn search_for_payee(
+        &self,
+        terms: &Terms,
+        blocks: RangeInclusive<u64>,
+    ) -> Result<Vec<Use>> {
+        let topics = json!([*TRANSFER, null, Word::from(terms.payee)]);
+        let mut uses = Vec::new();
+        for log in self.logs(terms, topics, blocks).await? {
+            uses.extend(self.uses_beside(&log, terms).await?);
+        }
+        Ok(uses)
     }
 }

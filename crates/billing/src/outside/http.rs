@@ -10,7 +10,9 @@ use hyper_util::rt::TokioIo;
 use quietmeter_trust::Trust;
 use rustls::ClientConfig;
 use serde_json::Value;
+use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,22 +29,40 @@ pub fn trusting_the_system() -> Arc<ClientConfig> {
         .into()
 }
 
+async fn connect(
+    url: &Uri,
+    tls: Arc<ClientConfig>,
+) -> Result<Either<TlsStream<TcpStream>, TcpStream>> {
+    let (authority, is_secure) =
+        (url.authority().context("no host")?, url.scheme_str() == Some("https"));
+    let host = authority.host().trim_matches(['[', ']']);
+    let port = authority.port_u16().unwrap_or(if is_secure { 443 } else { 80 });
+    let socket = quietmeter_dial::connect((host, port)).await?;
+    socket.set_nodelay(true)?;
+    Ok(match is_secure {
+        true => Either::Left(
+            TlsConnector::from(tls).connect(host.to_owned().try_into()?, socket).await?,
+        ),
+        false => Either::Right(socket),
+    })
+}
+
+async fn in_time<T>(exchange: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(limits::ANSWER_TIME, exchange)
+        .await
+        .context("it gave no answer in time")?
+}
+
+/// Only connects.
+pub async fn reach(url: &str, tls: Arc<ClientConfig>) -> Result<()> {
+    in_time(connect(&url.parse()?, tls)).await.map(drop)
+}
+
 /// The answer's JSON, whatever its status. No error quotes `url`, whose path may hold a key.
 pub async fn post(url: &str, tls: Arc<ClientConfig>, body: &Value) -> Result<Value> {
     let exchange = async {
         let url: Uri = url.parse()?;
-        let (authority, is_secure) =
-            (url.authority().context("no host")?, url.scheme_str() == Some("https"));
-        let host = authority.host().trim_matches(['[', ']']);
-        let port = authority.port_u16().unwrap_or(if is_secure { 443 } else { 80 });
-        let socket = quietmeter_dial::connect((host, port)).await?;
-        socket.set_nodelay(true)?;
-        let stream = match is_secure {
-            true => Either::Left(
-                TlsConnector::from(tls).connect(host.to_owned().try_into()?, socket).await?,
-            ),
-            false => Either::Right(socket),
-        };
+        let (stream, authority) = (connect(&url, tls).await?, url.authority().context("no host")?);
         let (mut sender, driver) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
         let _driver = AbortOnDropHandle::new(tokio::spawn(driver));
@@ -58,7 +78,5 @@ pub async fn post(url: &str, tls: Arc<ClientConfig>, body: &Value) -> Result<Val
         serde_json::from_slice(&body.to_bytes())
             .map_err(|_| anyhow!("it answered {}, with no JSON", head.status))
     };
-    tokio::time::timeout(limits::ANSWER_TIME, exchange)
-        .await
-        .context("it gave no answer in time")?
+    in_time(exchange).await
 }

@@ -1,6 +1,7 @@
 //! The ledger, the facilitator and the chain, as they really answer.
 
 mod chain;
+mod events;
 mod http;
 
 use std::ops::RangeInclusive;
@@ -9,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use quietmeter_protocol::DepositCode;
+use quietmeter_protocol::{Commitment, DepositCode, Element};
 use quietmeter_transport::Credentials;
 use quietmeter_x402::Terms;
 use rustls::ClientConfig;
@@ -17,13 +18,15 @@ use serde_json::{Value, json};
 use tokio::sync::{OnceCell, watch};
 
 use self::http::post;
-use crate::record::{Due, Id, Order};
+use crate::record::{Due, Gift, Id, Order};
 use crate::till::{Block, CodeState, Use, World};
 use crate::{Config, Stablecoin};
 
 const USED: &str = "payment_used";
 
 pub struct Outside {
+    /// The ledger is asked about a payment only together with a code.
+    any_code: DepositCode,
     credentials: Credentials,
     ledger: watch::Receiver<Vec<String>>,
     /// Counts the ledger nodes' failures, so that a dead one is not asked first again.
@@ -37,6 +40,7 @@ pub struct Outside {
 impl Outside {
     pub fn new(config: &Config) -> Self {
         Self {
+            any_code: DepositCode::new(&config.deployment, Commitment(Element::from(0)), 0),
             credentials: config.credentials.clone(),
             ledger: config.ledger.clone(),
             turn: AtomicUsize::default(),
@@ -64,6 +68,16 @@ impl Outside {
             self.turn.fetch_max(turn + 1, Ordering::Relaxed);
         }
         bail!("the ledger is not available: {}", causes.join("; "))
+    }
+
+    /// Fails unless the ledger would judge a deposit now.
+    pub async fn reach_ledger(&self) -> Result<()> {
+        self.is_closed(Id::of_gift(&Gift([0; 16]))).await.map(drop)
+    }
+
+    pub async fn reach_facilitator(&self) -> Result<()> {
+        let reached = http::reach(&self.stablecoin()?.facilitator, self.public.clone()).await;
+        reached.context("the facilitator is not available")
     }
 
     async fn ask_facilitator(&self, path: &str, order: &Order) -> Result<Value> {
@@ -113,6 +127,15 @@ impl World for Outside {
         })
     }
 
+    async fn is_closed(&self, id: Id) -> Result<bool> {
+        let state = self.check(self.any_code, Some(id)).await?;
+        Ok(matches!(state, CodeState::IdIsUsed | CodeState::Funded { by_this_id: true, .. }))
+    }
+
+    async fn close(&self, id: Id) -> Result<()> {
+        self.ask_ledger("/v1/payments/close", json!({"payment": id.to_string()})).await.map(drop)
+    }
+
     async fn verify(&self, order: &Order) -> Result<Result<(), String>> {
         let answer = self.ask_facilitator("/verify", order).await?;
         let is_valid = answer["isValid"].as_bool().context("the facilitator gave no verdict")?;
@@ -138,6 +161,10 @@ impl World for Outside {
     }
 
     async fn find_use(&self, order: &Order, blocks: RangeInclusive<u64>) -> Result<Option<Use>> {
-        self.search_logs(order, blocks).await
+        self.search_for_nonce(order, blocks).await
+    }
+
+    async fn payments(&self, terms: &Terms, blocks: RangeInclusive<u64>) -> Result<Vec<Use>> {
+        self.search_for_payee(terms, blocks).await
     }
 }

@@ -6,15 +6,19 @@
 
 #[cfg(test)]
 mod model;
+mod reconcile;
+mod waits;
 
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicU64;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use quietmeter_protocol::{Commitment, DepositCode, Money};
-use quietmeter_x402::{Signed, Terms, Word, money_of, units_of};
+use quietmeter_x402::{Account, Signed, Terms, Word, money_of, units_of};
 
+use self::waits::Waits;
 use crate::book::{Book, Progress, Shelf};
 use crate::limits;
 use crate::record::{Debt, Due, Gift, Id, Order, Record, Source};
@@ -27,6 +31,10 @@ pub trait World {
     async fn check(&self, code: DepositCode, id: Option<Id>) -> Result<CodeState>;
     /// Succeeds if `id` has funded a code by now, be it another. The inner error is the ledger's refusal, which is final.
     async fn deposit(&self, id: Id, due: &Due) -> Result<Result<(), String>>;
+    /// Whether `id` has funded a code, or been closed.
+    async fn is_closed(&self, id: Id) -> Result<bool>;
+    /// Succeeds if `id` can fund no code from now on.
+    async fn close(&self, id: Id) -> Result<()>;
 
     /// The inner error is why the facilitator would not settle it.
     async fn verify(&self, order: &Order) -> Result<Result<(), String>>;
@@ -39,6 +47,8 @@ pub trait World {
     async fn is_used(&self, order: &Order, block: u64) -> Result<bool>;
     /// What used the order's nonce in those blocks. A node that lacks them may find nothing.
     async fn find_use(&self, order: &Order, blocks: RangeInclusive<u64>) -> Result<Option<Use>>;
+    /// At least every use of a nonce that paid the payee in those blocks.
+    async fn payments(&self, terms: &Terms, blocks: RangeInclusive<u64>) -> Result<Vec<Use>>;
 }
 
 pub enum CodeState {
@@ -61,9 +71,26 @@ pub struct Block {
 /// A payer can use a nonce for any transfer, or cancel it.
 #[derive(Clone, Copy)]
 pub struct Use {
+    pub id: Id,
+    pub payer: Account,
     pub transaction: Word,
     /// The units that the payee got by it.
     pub received: u64,
+}
+
+impl Use {
+    /// What has arrived is due, even if it is not the order's sum, since a wallet signs anew with one nonce.
+    fn amount(&self) -> Option<Money> {
+        (self.received > 0).then(|| money_of(self.received).unwrap_or(Money::MAX))
+    }
+
+    fn due(&self, code: DepositCode, amount: Money) -> Due {
+        Due {
+            code,
+            amount,
+            source: Source::Chain { payer: self.payer, transaction: self.transaction },
+        }
+    }
 }
 
 /// What a caller brings for a code.
@@ -94,7 +121,7 @@ pub enum Refusal {
     /// With what is wrong with the authorization, if there is one.
     Unpaid(Option<String>),
     Code(String),
-    /// The authorization or the gift has gone to another code, or was used with no order.
+    /// The authorization or the gift has gone to another code or another payee, or has been returned.
     Used,
     UnknownGift,
     ExpiredGift,
@@ -103,10 +130,9 @@ pub enum Refusal {
 }
 
 /// What [`Till::advance`] came to.
-#[derive(PartialEq)]
 pub enum Step {
-    /// The chain has no word yet. Look again later.
-    Waiting,
+    /// The chain has no word yet. Look again later. It holds why the facilitator failed, which proves nothing.
+    Waiting(Option<anyhow::Error>),
     Moved,
     Ended,
 }
@@ -116,6 +142,9 @@ pub struct Till<W, S> {
     pub book: Mutex<Book<S>>,
     /// The codes whose offers are being looked at.
     reserved: Mutex<HashSet<Commitment>>,
+    pub waits: Mutex<Waits>,
+    /// How many blocks the next search of logs may span.
+    width: AtomicU64,
 }
 
 struct Reservation<'a>(&'a Mutex<HashSet<Commitment>>, Commitment);
@@ -139,7 +168,8 @@ impl Offer {
 
 impl<W: World, S: Shelf> Till<W, S> {
     pub fn open(world: W, shelf: S) -> Result<Self> {
-        Ok(Self { world, book: Book::open(shelf)?.into(), reserved: Mutex::default() })
+        let (book, width) = (Book::open(shelf)?.into(), limits::BLOCKS_AT_ONCE.into());
+        Ok(Self { world, book, reserved: Mutex::default(), waits: Mutex::default(), width })
     }
 
     /// Takes an offer, or says how an earlier one stands. It moves no money, and can be repeated or dropped.
@@ -154,12 +184,18 @@ impl<W: World, S: Shelf> Till<W, S> {
             Reservation(&self.reserved, code.commitment)
         };
         let known = offer.id().map(|id| self.book.lock().get(id)).transpose()?.flatten();
+        // A stock client repeats with no signature, and would answer a 402 with another payment.
+        let debt = match (offer, &known) {
+            (_, Some(Record::Owed(debt))) => Some(debt.clone()),
+            (Offer::Payment { .. }, _) => self.book.lock().debt_of(code.commitment)?,
+            (Offer::Gift(_), _) => None,
+        };
         let next = match (self.world.check(code, offer.id()).await?, offer, &known) {
             (CodeState::IdIsUsed, ..) => Err(Refusal::Used),
             (CodeState::Funded { amount, by_this_id: true }, ..) => {
                 return Ok(Answer::Funded { amount, by_this_offer: true });
             }
-            (_, _, Some(Record::Owed(debt))) => Err(Refusal::Owed(debt.clone())),
+            _ if let Some(debt) = debt => Err(Refusal::Owed(debt)),
             (CodeState::Funded { amount, .. }, ..) => {
                 return Ok(Answer::Funded { amount, by_this_offer: false });
             }
@@ -201,9 +237,18 @@ impl<W: World, S: Shelf> Till<W, S> {
             return Ok(Err(Refusal::Unpaid(Some(flaw.into()))));
         }
         order.unused_at = self.world.confirmed(&order.terms).await?.number;
-        // Every settled authorization is there for anyone to copy from the chain.
+        // Every settled authorization is there for anyone to copy from the chain, so it funds no code that comes later.
         if self.world.is_used(&order, order.unused_at).await? {
-            return Ok(Err(Refusal::Used));
+            let mut unread = self.first_unread(&order.terms, order.unused_at)?..=order.unused_at;
+            if let Some(used) = self.trace(&order, &mut unread).await? {
+                self.account_for(used).await?;
+            }
+            return Ok(Err(
+                match self.book.lock().get(Id::of_order(&order.signed.authorization))? {
+                    Some(Record::Owed(debt)) => Refusal::Owed(debt),
+                    _ => Refusal::Used,
+                },
+            ));
         }
         let verdict = self.world.verify(&order).await?;
         Ok(verdict.map(|()| Record::Open(order.into())).map_err(|it| Refusal::Unpaid(Some(it))))
@@ -216,9 +261,9 @@ impl<W: World, S: Shelf> Till<W, S> {
         if book.live().len() >= limits::LIVE || matches!(&next, Record::Open(it) if is_greedy(it)) {
             return Ok(Answer::Refused(Refusal::Full));
         }
-        // The same offer may have been made for another code meanwhile.
+        // The same offer may have been made for another code meanwhile, or been found on the chain.
         if !book.replace(id, known.as_ref(), Some(&next))? {
-            return Ok(Answer::Refused(Refusal::Used));
+            return Ok(Answer::Pending(None));
         }
         let progress = next.code().and_then(|code| book.progress(code.commitment));
         Ok(Answer::Begun(id, progress.expect("it is under way")))
@@ -226,20 +271,34 @@ impl<W: World, S: Shelf> Till<W, S> {
 
     /// Takes a record one step on. `may_settle` is asked before the facilitator is.
     pub async fn advance(&self, id: Id, may_settle: impl FnOnce() -> bool) -> Result<Step> {
+        // Before the step, which may take long to fail.
+        let now = self.world.now();
+        self.waits.lock().of(id, now).failing_since.get_or_insert(now);
+        let step = self.step(id, may_settle).await?;
+        match step {
+            Step::Ended => self.waits.lock().end(id),
+            _ => self.waits.lock().of(id, now).failing_since = None,
+        }
+        Ok(step)
+    }
+
+    async fn step(&self, id: Id, may_settle: impl FnOnce() -> bool) -> Result<Step> {
         let record = self.book.lock().get(id)?;
         let next = match &record {
             Some(Record::Open(order)) => {
                 let block = self.world.confirmed(&order.terms).await?;
                 if self.world.is_used(order, block.number).await? {
-                    self.paid(order, block.number).await?.map(Record::Paid)
+                    let used = self.use_of(id, order, block.number).await?;
+                    used.amount().map(|amount| Record::Paid(used.due(order.code, amount)))
                 // By the chain's clock. By ours it could lapse just before a transaction takes it.
                 } else if block.time >= order.signed.authorization.valid_before {
                     None
+                } else if may_settle() {
+                    // The facilitator may wait for the transfer.
+                    self.waits.lock().of(id, self.world.now()).failing_since = None;
+                    return Ok(Step::Waiting(self.world.settle(order).await.err()));
                 } else {
-                    if may_settle() {
-                        self.world.settle(order).await?;
-                    }
-                    return Ok(Step::Waiting);
+                    return Ok(Step::Waiting(None));
                 }
             }
             Some(Record::Paid(due)) => {
@@ -247,34 +306,23 @@ impl<W: World, S: Shelf> Till<W, S> {
             }
             _ => return Ok(Step::Ended),
         };
-        self.book.lock().replace(id, record.as_ref(), next.as_ref())?;
-        Ok(if next.is_some_and(|it| it.code().is_some()) { Step::Moved } else { Step::Ended })
+        // The reading of the chain may have moved it on meanwhile.
+        let is_saved = self.book.lock().replace(id, record.as_ref(), next.as_ref())?;
+        Ok(if is_saved && next.is_none_or(|it| it.code().is_none()) {
+            Step::Ended
+        } else {
+            Step::Moved
+        })
     }
 
-    /// Strikes off a debt if another copy of the node has funded a code with its payment. Returns whether it stands.
-    pub async fn review(&self, id: Id, debt: &Debt) -> Result<bool> {
-        match self.world.check(debt.code, Some(id)).await? {
-            CodeState::IdIsUsed | CodeState::Funded { by_this_id: true, .. } => {
-                self.book.lock().replace(id, Some(&Record::Owed(debt.clone())), None).map(|_| false)
-            }
-            _ => Ok(true),
-        }
-    }
-
-    /// What a used nonce has brought the payee, if anything. That is due even if it is another sum, since a wallet signs
-    /// anew with one nonce.
-    async fn paid(&self, order: &Order, confirmed: u64) -> Result<Option<Due>> {
-        let (mut first, mut found) = (order.unused_at + 1, None);
-        while found.is_none() && first <= confirmed {
-            let last = confirmed.min(first + limits::BLOCKS_AT_ONCE - 1);
-            (found, first) = (self.world.find_use(order, first..=last).await?, last + 1);
-        }
-        let Use { transaction, received } =
-            found.context("the chain's node shows a nonce as used, and has no log of it")?;
-        Ok((received > 0).then(|| Due {
-            code: order.code,
-            amount: money_of(received).unwrap_or(Money::MAX),
-            source: Source::Chain { payer: order.signed.authorization.from, transaction },
-        }))
+    /// For an order whose nonce is used at the block `confirmed`.
+    async fn use_of(&self, id: Id, order: &Order, confirmed: u64) -> Result<Use> {
+        let now = self.world.now();
+        let first = self.waits.lock().of(id, now).unsearched.take();
+        let mut blocks = first.unwrap_or(order.unused_at + 1)..=confirmed;
+        let found = self.trace(order, &mut blocks).await.inspect_err(|_| {
+            self.waits.lock().of(id, now).unsearched = Some(*blocks.start());
+        });
+        found?.context("the chain's node shows a nonce as used, and has no log of it")
     }
 }

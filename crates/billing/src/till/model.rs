@@ -2,7 +2,8 @@
 //!
 //! Answers are lost, writes fail half way, the chain's node lags and unconfirmed blocks are undone. Callers race, repeat
 //! and steal each other's offers, and payers use their nonces elsewhere. The node crashes at any `await`.
-//! Its disk is copied at any moment, and the copies run beside it or in its place.
+//! Its disk is copied at any moment, and the copies run beside it or in its place, with all that came later lost. The chain's
+//! node limits its searches, the ledger refuses some amounts, and the operator repays debts.
 
 use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,15 @@ enum Planted {
     LedgerTakesAnIdTwice,
     CodeIsJudgedBeforeTheId,
     DebtsAreNotReviewed,
+    ChainIsNotRead,
+    PlaceIsNotRestored,
+    ReturnIsNotRecorded,
+}
+
+#[derive(Clone, Default)]
+struct Disk {
+    records: BTreeMap<Id, Vec<u8>>,
+    place: Option<u64>,
 }
 
 struct State {
@@ -52,7 +62,16 @@ struct State {
     waiting: Vec<Authorization>,
     offers: Vec<(DepositCode, Offer)>,
     ledger: BTreeMap<Commitment, (Money, Option<Id>)>,
-    disks: Vec<BTreeMap<Id, Vec<u8>>>,
+    /// The payments that the ledger has closed, and the amount in units that it refuses, if any.
+    closed: BTreeSet<Id>,
+    refused: Option<u64>,
+    /// The most blocks that the chain's node searches at once.
+    widest: u64,
+    disks: Vec<Disk>,
+    backup: Disk,
+    is_restored: bool,
+    /// What the operator has repaid. He sees that the ledger knows before a disk is put back.
+    returned: BTreeSet<Id>,
     /// The deposits that the ledger has turned away since their payment had funded another code.
     repeats: usize,
 }
@@ -144,13 +163,57 @@ impl State {
             11 if !self.are_tidy && self.disks.len() < DISKS && self.chance(4) => {
                 self.disks.extend(self.disks.choose(&mut self.random).cloned());
             }
+            12 if !self.are_tidy && self.chance(4) => self.backup = self.disks[0].clone(),
+            // Its payer sends it to the chain himself.
+            13 if let Some((_, Offer::Payment { signed: Some(it), .. })) = self.offers.last()
+                && !self.are_tidy =>
+            {
+                self.waiting.push(it.authorization.clone())
+            }
             _ => {}
         }
     }
 
+    /// Between two lives. With copies beside each other, one could list what another is about to deposit.
+    fn operate(&mut self) {
+        let debt = self.records().find(|it| matches!(it.1, Record::Owed(_)));
+        if let Some((id, _)) = debt.filter(|it| self.disks.len() == 1 && !self.is_closed(it.0))
+            && self.chance(3)
+        {
+            assert!(self.returned.insert(id) || self.planted.is_some(), "a debt is repaid twice");
+            self.disks[0].records.insert(id, Record::Returned.to_bytes());
+        }
+        let is_told = |it: (Id, Record)| it.1 != Record::Returned;
+        if !self.are_tidy && self.records().all(is_told) && self.chance(4) {
+            let place = self.disks[0].place;
+            (self.disks[0], self.is_restored) = (self.backup.clone(), true);
+            if self.planted == Some(Planted::PlaceIsNotRestored) {
+                self.disks[0].place = place;
+            }
+        }
+    }
+
+    fn is_closed(&self, id: Id) -> bool {
+        self.closed.contains(&id) || self.ledger.values().any(|it| it.1 == Some(id))
+    }
+
+    fn use_of(&self, taken: &Authorization) -> Use {
+        let counts = taken.to == PAYEE || self.planted == Some(Planted::AnyUseIsAPayment);
+        let received = if counts { taken.value } else { 0 };
+        Use { id: Id::of_order(taken), payer: taken.from, transaction: taken.nonce, received }
+    }
+
+    fn limit(&self, blocks: &RangeInclusive<u64>) -> Result<()> {
+        ensure!(blocks.end() - blocks.start() < self.widest, "too many blocks");
+        Ok(())
+    }
+
     fn standing(&self, code: DepositCode, id: Option<Id>) -> CodeState {
-        let has_funded_another =
-            self.ledger.iter().any(|it| id.is_some() && it.1.1 == id && *it.0 != code.commitment);
+        let has_funded_another = id.is_some_and(|id| self.closed.contains(&id))
+            || self
+                .ledger
+                .iter()
+                .any(|it| id.is_some() && it.1.1 == id && *it.0 != code.commitment);
         let own = self.ledger.get(&code.commitment);
         let is_heeded = match self.planted {
             Some(Planted::LedgerTakesAnIdTwice) => false,
@@ -167,7 +230,10 @@ impl State {
     }
 
     fn records(&self) -> impl Iterator<Item = (Id, Record)> {
-        self.disks.iter().flatten().map(|(id, bytes)| (*id, Record::from_bytes(bytes).unwrap()))
+        self.disks
+            .iter()
+            .flat_map(|it| &it.records)
+            .map(|(id, bytes)| (*id, Record::from_bytes(bytes).unwrap()))
     }
 
     /// Each payment and each gift is in exactly one place, and nothing else is anywhere.
@@ -181,19 +247,36 @@ impl State {
             ensure!(funded.len() <= 1, "a payment funded {} codes", funded.len());
             ensure!(funded.iter().all(|it| it.0 == amount), "a payment funded {funded:?}");
             let records = Vec::from_iter(self.records().filter(|it| it.0 == id).map(|it| it.1));
+            if self.returned.contains(&id) {
+                ensure!(funded.is_empty() && records.is_empty(), "a repaid debt counts again");
+                continue;
+            }
             ensure!(!funded.is_empty() || !records.is_empty(), "a payment has no record");
             for record in records {
                 match record {
                     Record::Owed(_) if !funded.is_empty() => bail!("a payment is funded and owed"),
-                    Record::Owed(debt) => ensure!(!self.are_tidy && debt.amount == amount),
+                    Record::Owed(debt) => {
+                        ensure!(debt.amount == amount);
+                        ensure!(
+                            !self.are_tidy || self.refused == Some(units),
+                            "a payment is owed for no reason"
+                        );
+                    }
                     // A copy may not know that it has been claimed.
                     Record::Gift { amount: left, .. } => {
-                        ensure!(left == amount && (funded.is_empty() || self.disks.len() > 1))
+                        let is_a_copy = self.disks.len() > 1 || self.is_restored;
+                        ensure!(left == amount && (funded.is_empty() || is_a_copy))
                     }
                     other => bail!("{other:?} never ends"),
                 }
             }
         }
+        let owed = self
+            .records()
+            .filter_map(|it| if let Record::Owed(it) = it.1 { it.code } else { None });
+        let owed = Vec::from_iter(owed.map(|code| code.commitment));
+        let are_apart = BTreeSet::from_iter(&owed).len() == owed.len();
+        ensure!(are_apart || !self.are_tidy, "a code that was owed took another payment");
         let mut named = self.ledger.values().filter_map(|it| it.1);
         ensure!(named.all(|id| all.contains_key(&id)), "nobody paid for a deposit");
         ensure!(self.records().all(|it| all.contains_key(&it.0)), "a record stands for no payment");
@@ -239,7 +322,7 @@ impl World for Model {
         self.ask(|it| {
             let is_named = it.planted != Some(Planted::PaymentIsNotNamed);
             match it.standing(due.code, Some(id)) {
-                CodeState::Usable => {
+                CodeState::Usable if it.refused.and_then(money_of) != Some(due.amount) => {
                     _ = it.ledger.insert(due.code.commitment, (due.amount, Some(id)))
                 }
                 CodeState::IdIsUsed => it.repeats += 1,
@@ -247,6 +330,20 @@ impl World for Model {
                 _ => return Ok(Err("another payment".into())),
             }
             Ok(Ok(()))
+        })
+        .await
+    }
+
+    async fn is_closed(&self, id: Id) -> Result<bool> {
+        self.ask(|it| Ok(it.is_closed(id))).await
+    }
+
+    async fn close(&self, id: Id) -> Result<()> {
+        self.ask(|it| {
+            if !it.is_closed(id) && it.planted != Some(Planted::ReturnIsNotRecorded) {
+                it.closed.insert(id);
+            }
+            Ok(())
         })
         .await
     }
@@ -286,10 +383,23 @@ impl World for Model {
     async fn find_use(&self, order: &Order, blocks: RangeInclusive<u64>) -> Result<Option<Use>> {
         self.ask(|it| {
             let held = *blocks.start()..=it.head().min(*blocks.end());
-            Ok(it.taken(&order.signed.authorization, held).map(|taken| {
-                let counts = taken.to == PAYEE || it.planted == Some(Planted::AnyUseIsAPayment);
-                Use { transaction: taken.nonce, received: if counts { taken.value } else { 0 } }
-            }))
+            it.limit(&blocks)?;
+            Ok(it.taken(&order.signed.authorization, held).map(|taken| it.use_of(taken)))
+        })
+        .await
+    }
+
+    /// The node asks only for blocks that are old enough for no lagging node to lack them.
+    async fn payments(&self, _: &Terms, blocks: RangeInclusive<u64>) -> Result<Vec<Use>> {
+        self.ask(|it| {
+            it.limit(&blocks)?;
+            let held = it.blocks[*blocks.start() as usize..=*blocks.end() as usize].iter();
+            let is_read = it.planted != Some(Planted::ChainIsNotRead);
+            Ok(held
+                .flat_map(|it| &it.1)
+                .filter(|_| is_read)
+                .map(|taken| it.use_of(taken))
+                .collect())
         })
         .await
     }
@@ -297,21 +407,30 @@ impl World for Model {
 
 impl Shelf for Model {
     fn ids(&self) -> Result<Vec<Id>> {
-        Ok(self.state().disks[self.1].keys().copied().collect())
+        Ok(self.state().disks[self.1].records.keys().copied().collect())
     }
 
     fn get(&self, id: Id) -> Result<Option<Record>> {
-        self.state().disks[self.1].get(&id).map(|it| Record::from_bytes(it)).transpose()
+        self.state().disks[self.1].records.get(&id).map(|it| Record::from_bytes(it)).transpose()
     }
 
     fn put(&self, id: Id, record: Option<&Record>) -> Result<()> {
         let mut state = self.state();
         ensure!(!state.chance(40), "nothing was written");
         match record {
-            Some(record) => state.disks[self.1].insert(id, record.to_bytes()),
-            None => state.disks[self.1].remove(&id),
+            Some(record) => state.disks[self.1].records.insert(id, record.to_bytes()),
+            None => state.disks[self.1].records.remove(&id),
         };
         ensure!(!state.chance(40), "it was written, and the sync failed");
+        Ok(())
+    }
+
+    fn place(&self, _: &Terms) -> Result<Option<u64>> {
+        Ok(self.state().disks[self.1].place)
+    }
+
+    fn put_place(&self, _: &Terms, block: u64) -> Result<()> {
+        self.state().disks[self.1].place = Some(block);
         Ok(())
     }
 }
@@ -328,6 +447,23 @@ fn driver(till: Node, id: Id) -> Task {
         }
         None
     }))
+}
+
+/// One pass of what a node does unasked.
+fn upkeep(till: Node) -> Task {
+    Task(Box::pin(async move {
+        let last = till.world.state().fixed as u64 - 1;
+        let _ = till.reconcile(&terms(), last).await;
+        let debts = Vec::from_iter(till.book.lock().debts());
+        for id in debts {
+            let _ = till.close_if_returned(id).await;
+        }
+        None
+    }))
+}
+
+fn finish(mut task: Task) {
+    while step(task.0.as_mut()).is_pending() {}
 }
 
 fn start(model: &Model, disk: usize) -> Node {
@@ -359,6 +495,8 @@ fn live(model: &Model) {
                 let Ok(Answer::Begun(id, _)) = till.offer(code, &offer).await else { return None };
                 Some(driver(till, id))
             })));
+        } else if state.chance(60) {
+            tasks.push(upkeep(tills.choose(&mut state.random).unwrap().clone()));
         } else if tasks.is_empty() || state.random.random_ratio(1, 3) {
             state.disturb();
         } else {
@@ -376,22 +514,22 @@ fn step<T>(task: Pin<&mut (impl Future<Output = T> + ?Sized)>) -> Poll<T> {
     task.poll(&mut TaskContext::from_waker(Waker::noop()))
 }
 
-/// What each copy does with its debts every hour.
+/// What each copy does with its debts.
 fn review(model: &Model) {
     let disks = model.state().disks.len();
     for till in (0..disks).map(|disk| start(model, disk)) {
         for id in till.world.ids().unwrap() {
-            if let Some(Record::Owed(debt)) = till.world.get(id).unwrap() {
-                let mut review = pin!(till.review(id, &debt));
-                while step(review.as_mut()).is_pending() {}
-            }
+            let mut review = pin!(till.review(id));
+            while step(review.as_mut()).is_pending() {}
         }
     }
 }
 
-/// Returns how many codes were funded, how many debts are listed, and how many repeats the ledger turned away.
-fn storm(seed: u64, planted: Option<Planted>) -> Result<[usize; 3]> {
+/// Eight lives that end in crashes.
+fn battered(seed: u64, planted: Option<Planted>) -> Model {
     let gift = Record::Gift { amount: money_of(GIFT).unwrap(), until: 1200 }.to_bytes();
+    let records = (0..GIFTS).map(|it| (Id::of_gift(&Gift([it; 16])), gift.clone())).collect();
+    let disk = Disk { records, place: None };
     let model = Model(
         Rc::new(RefCell::new(State {
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -404,22 +542,47 @@ fn storm(seed: u64, planted: Option<Planted>) -> Result<[usize; 3]> {
             waiting: Vec::new(),
             offers: Vec::new(),
             ledger: BTreeMap::new(),
-            disks: vec![
-                (0..GIFTS).map(|it| (Id::of_gift(&Gift([it; 16])), gift.clone())).collect(),
-            ],
+            closed: BTreeSet::new(),
+            refused: seed.is_multiple_of(3).then_some(4),
+            widest: [1, 3, 10, u64::MAX, u64::MAX][seed as usize % 5],
+            disks: vec![disk.clone()],
+            backup: disk,
+            is_restored: false,
+            returned: BTreeSet::new(),
             repeats: 0,
         })),
         0,
     );
-    (0..8).for_each(|_| live(&model));
+    for _ in 0..8 {
+        live(&model);
+        model.state().operate();
+    }
     model.state().is_stormy = false;
+    model
+}
+
+/// Returns how many codes were funded, how many debts are listed, and how many repeats the ledger turned away.
+fn storm(seed: u64, planted: Option<Planted>) -> Result<[usize; 3]> {
+    let model = battered(seed, planted);
     live(&model);
-    // A lone node's debts must be right with no review.
-    if model.state().disks.len() > 1 && planted != Some(Planted::DebtsAreNotReviewed) {
+    (0..=DEPTH).for_each(|_| model.state().mine());
+    let (disks, are_tidy) = {
+        let state = model.state();
+        (state.disks.len(), state.are_tidy)
+    };
+    // If nothing is ever lost, the orders alone must account for every payment.
+    for disk in 0..disks {
+        let place = model.state().fixed as u64 - 1;
+        if are_tidy {
+            model.state().disks[disk].place = Some(place);
+        }
+        finish(upkeep(start(&model, disk)));
+    }
+    // And the debts must then be right with no review.
+    if !are_tidy && planted != Some(Planted::DebtsAreNotReviewed) {
         review(&model);
     }
-    let mut state = model.state();
-    state.mine();
+    let state = model.state();
     state.audit()?;
     let funded = state.ledger.values().filter(|it| it.1.is_some()).count();
     Ok([
@@ -440,6 +603,27 @@ fn every_payment_and_gift_funds_once_or_is_owed() {
 }
 
 #[test]
+fn an_order_that_cannot_end_is_reported() {
+    let mut reported = 0;
+    for seed in 0..200 {
+        let model = battered(seed, None);
+        model.state().widest = 0;
+        let till = start(&model, 0);
+        let live = || BTreeSet::from_iter(till.book.lock().live());
+        let mut tasks = Vec::from_iter(live().into_iter().map(|id| driver(till.clone(), id)));
+        let end = model.state().now + 300;
+        while model.state().now < end {
+            model.state().disturb();
+            tasks.retain_mut(|task| step(task.0.as_mut()).is_pending());
+        }
+        let now = model.state().now;
+        assert_eq!(BTreeSet::from_iter(till.waits.lock().stuck(now).map(|it| it.0)), live());
+        reported += live().len();
+    }
+    assert!(reported > 20, "only {reported} orders were stuck");
+}
+
+#[test]
 fn each_planted_mistake_is_caught() {
     use Planted::*;
     for mistake in [
@@ -451,6 +635,9 @@ fn each_planted_mistake_is_caught() {
         LedgerTakesAnIdTwice,
         CodeIsJudgedBeforeTheId,
         DebtsAreNotReviewed,
+        ChainIsNotRead,
+        PlaceIsNotRestored,
+        ReturnIsNotRecorded,
     ] {
         let caught = (0..5000).find_map(|seed| Some((seed, storm(seed, Some(mistake)).err()?)));
         let (seed, breach) = caught.unwrap_or_else(|| panic!("{mistake:?} went unnoticed"));

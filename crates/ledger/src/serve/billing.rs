@@ -35,8 +35,12 @@ use crate::limits::{
 use crate::node::Node;
 use crate::raft::peers::unavailable;
 use crate::serve;
+use crate::serve::close;
 use crate::serve::exit::{self, Tells};
 use crate::serve::payouts::{self, Closed};
+
+/// Its `User-Agent`.
+const BILLING_NODE: &str = "quietmeter";
 
 /// To call this a repeat would lose a customer's second payment without a word.
 const IN_DOUBT: &str = "this code already holds that amount, and nothing changed. One of the two deposits \
@@ -50,6 +54,12 @@ struct Check {
     payment: Option<String>,
     #[serde(default)]
     once: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ToClose {
+    payment: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -126,10 +136,6 @@ async fn connection(stream: TlsStream<TcpStream>, node: &Node, requests: &Semaph
     });
     let revoked = node.config.credentials.revoked();
     let is_welcome = !revoked.refuses(caller);
-    if is_welcome && caller.identity.role == Role::Billing {
-        metrics::gauge!("quietmeter_ledger_billing_certificate_expiry_timestamp_seconds")
-            .set(caller.expires as f64);
-    }
     let serving = hyper::server::conn::http1::Builder::new()
         .keep_alive(is_welcome)
         .timer(TokioTimer::new())
@@ -180,6 +186,12 @@ async fn route(
         let cause = format!("a {role} certificate gives no right to ask that");
         return Err(Rejection(StatusCode::FORBIDDEN, "forbidden", cause));
     }
+    // The billing node reports its own, and may have the same name as the operator's billing system.
+    let agent = request.headers().get(header::USER_AGENT);
+    if role == Role::Billing && agent.is_none_or(|it| it != BILLING_NODE) {
+        metrics::gauge!("quietmeter_ledger_billing_certificate_expiry_timestamp_seconds")
+            .set(caller.expires as f64);
+    }
     let busy = |_| Failure::Unavailable(format!("{BILLING_REQUESTS} requests are running already"));
     let _place = requests.try_acquire().map_err(busy)?;
     let (head, body) = request.into_parts();
@@ -188,6 +200,14 @@ async fn route(
             deposit(node, read_order(node, caller, body).await?).await
         }
         (Method::POST, "/v1/codes/check") => Ok(check(node, read(body).await?).await?.to_string()),
+        (Method::POST, "/v1/payments/close") => {
+            let ToClose { payment } = read_order(node, caller, body).await?;
+            let id = named(&payment).ok_or_else(|| invalid("name a `payment`"))?;
+            check_once(node, true, &payment)?;
+            let is_closed = close::payment(node, Payment::once(&node.config.head_key, id)).await?;
+            let used = || refusal(DepositRefusal::PaymentUsed);
+            Ok(if is_closed { json!({"status": "closed"}) } else { used() }.to_string())
+        }
         (Method::POST, "/v1/vouchers/check") => {
             judge(node, read(body).await?, payouts::check).await
         }
@@ -208,7 +228,7 @@ async fn route(
             replay(node, read_order(node, caller, body).await?, Closed::Voided).await
         }
         _ => {
-            let cause = "the routes are POST /v1/deposits, /v1/codes/check, /v1/vouchers/check, \
+            let cause = "the routes are POST /v1/deposits, /v1/codes/check, /v1/payments/close, /v1/vouchers/check, \
                          /v1/vouchers/redeem, /v1/vouchers/void, /v1/vouchers/replay and \
                          /v1/vouchers/replay-voids";
             Err(Rejection(StatusCode::NOT_FOUND, "unknown_route", cause.into()))
@@ -261,7 +281,21 @@ async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
         };
         let parsed: Vec<Result<Order, Value>> = items.iter().map(parse).collect();
         let orders: Vec<Order> = parsed.iter().flatten().copied().collect();
-        let outcomes = serve::deposit(node, &orders).await?;
+        let mut outcomes = serve::deposit(node, &orders).await?;
+        // An id has one hash with `once` and another without. These codes are funded, so asking again changes nothing.
+        let taken =
+            items.iter().zip(&parsed).filter_map(|(item, it)| Some((item, it.as_ref().ok()?)));
+        let (disowned, again): (Vec<_>, Vec<_>) = (outcomes.iter_mut().zip(taken))
+            .filter(|(outcome, _)| **outcome == Err(DepositRefusal::OtherPayment))
+            .map(|(outcome, (item, &Order { deposit, .. }))| {
+                let payment = payment(node, deposit.code, !item.once, &item.payment);
+                (outcome, Order { deposit, payment })
+            })
+            .unzip();
+        if !again.is_empty() {
+            let seconds = serve::deposit(node, &again).await?;
+            disowned.into_iter().zip(seconds).for_each(|(first, second)| *first = second);
+        }
         let named = payments_of(
             node,
             outcomes.iter().flatten().filter(|it| it.repeated).map(|it| it.index).collect(),
@@ -344,15 +378,15 @@ async fn check(node: &Node, request: Check) -> Result<Value, Rejection> {
         Err(refused) => return Ok(refused),
     };
     check_once(node, request.once, &request.payment)?;
-    let payment = payment(node, code, request.once, &request.payment);
-    Ok(match serve::check_code(node, code, payment).await? {
+    let hash = |once| payment(node, code, once, &request.payment);
+    Ok(match serve::check_code(node, code, hash(request.once)).await? {
         CodeState::Usable { last_epoch } => json!({"status": "usable", "last_epoch": last_epoch}),
         CodeState::Funded { index, amount } => {
             let mut result =
                 json!({"status": "already_funded", "index": index, "nano_dollars": amount});
-            if let Some(payment) = payment {
-                let named = payments_of(node, [index].into()).await?;
-                result["same_payment"] = (named.get(&index) == Some(&payment)).into();
+            if named(&request.payment).is_some() {
+                let stored = payments_of(node, [index].into()).await?.remove(&index);
+                result["same_payment"] = [hash(true), hash(false)].contains(&stored).into();
             }
             result
         }

@@ -2,6 +2,7 @@
 
 pub mod billing;
 mod client;
+mod close;
 mod complaints;
 mod deposit;
 pub mod exit;

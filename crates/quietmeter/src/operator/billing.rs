@@ -1,7 +1,7 @@
 //! `quietmeter gift` and `quietmeter owed`, which work on the billing node's data.
 
 use std::path::PathBuf;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -12,6 +12,8 @@ use quietmeter_protocol::Money;
 use crate::output::{note, print};
 
 const DAY: u64 = 86_400;
+/// For the node to tell the ledger of a debt that is struck off.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 #[group(required = true, multiple = false)]
@@ -89,6 +91,20 @@ impl Owed {
         let folder = self.place.folder()?;
         if let Some(id) = self.returned {
             folder.strike_off(id)?;
+            let began = Instant::now();
+            while folder.alone_knows_returned(id)? && began.elapsed() < PATIENCE {
+                std::thread::sleep(PATIENCE / 100);
+            }
+            if folder.alone_knows_returned(id)? {
+                note(
+                    "it is struck off, but until the node has told the ledger, a restored disk would list it again",
+                );
+            }
+        }
+        for (id, amount, awaited) in folder.under_way()? {
+            note(format_args!(
+                "under way, and not to be repaid: {id} of {amount} waits for {awaited}"
+            ));
         }
         let debts = folder.debts()?;
         if debts.is_empty() {

@@ -9,6 +9,7 @@ mod homes;
 mod lag;
 mod members;
 mod page;
+mod payments;
 mod payouts;
 mod precautions;
 mod reopen;

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::page::Page;
 use super::revoke::Unaware;
-use super::{HomeStatus, Operator, gateways, lag, members, unmasked, upkeep};
+use super::{HomeStatus, Operator, gateways, lag, members, payments, unmasked, upkeep};
 use crate::fetch;
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
@@ -26,7 +26,7 @@ const LEAVING: &str = "quietmeter_store_shards_leaving";
 pub struct Status {
     /// Every node is up and caught up.
     pub healthy: bool,
-    /// It is healthy, or only a backend is not.
+    /// It is healthy, or only a backend, the chain or the facilitator is not.
     #[serde(skip)]
     pub is_healthy_itself: bool,
     pub deployment: DeploymentId,
@@ -115,9 +115,12 @@ impl Operator {
             }
             reported => (reported, chain, wait),
         };
-        let mut attention =
-            [gateways::concerns(&pages), upkeep::concerns(&pages, self.has_seen_audit_fail())]
-                .concat();
+        let mut attention = [
+            gateways::concerns(&pages),
+            payments::concerns(&pages),
+            upkeep::concerns(&pages, self.has_seen_audit_fail()),
+        ]
+        .concat();
         attention.extend(self.certificate_concerns(&pages, &reissued).unwrap_or_else(|error| {
             vec![note(format!("{error:#}"), "Until that is mended, certificates go unchecked.")]
         }));
@@ -183,7 +186,8 @@ impl Operator {
         let mut troubles = attention.iter().filter(|it| it.severity != Severity::Note).peekable();
         Status {
             healthy: is_whole && troubles.peek().is_none(),
-            is_healthy_itself: is_whole && troubles.all(gateways::is_of_a_backend),
+            is_healthy_itself: is_whole
+                && troubles.all(|it| gateways::is_of_a_backend(it) || payments::is_outside(it)),
             deployment: self.cluster.deployment.id(),
             epoch: head.map(|head| head.epoch),
             generation: known.map(|(schedule, epoch)| schedule.of(epoch)),

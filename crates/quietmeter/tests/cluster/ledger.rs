@@ -170,6 +170,39 @@ async fn billing_deposits_over_https() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_payment_is_known_with_and_without_once_and_can_be_closed() -> Result<()> {
+    let testbed = start().await;
+    let billing = Billing::at(&testbed.operator.cluster, "ledger-1")?;
+    let code = |number| deposit(&testbed.operator, number).code.to_string();
+    let pay = async |number, payment: &str, once: bool| {
+        let item =
+            json!({"code": code(number), "nano_dollars": 5000, "payment": payment, "once": once});
+        let body = json!({ "deposits": [item] }).to_string();
+        let result = billing.post("/v1/deposits", body).await.unwrap().1["results"][0].take();
+        result.get("reason").unwrap_or(&result["status"]).clone()
+    };
+    let is_same = async |number, payment: &str, once: bool| {
+        let body = json!({"code": code(number), "payment": payment, "once": once}).to_string();
+        billing.post("/v1/codes/check", body).await.unwrap().1["same_payment"] == true
+    };
+    for (number, payment, once) in [(0, "a", true), (1, "b", false)] {
+        assert_eq!(pay(number, payment, once).await, "funded");
+        for again in [once, !once] {
+            assert_eq!(pay(number, payment, again).await, "already_funded");
+            assert_eq!(pay(number, "c", again).await, "other_payment");
+            assert!(is_same(number, payment, again).await && !is_same(number, "c", again).await);
+        }
+    }
+    for (payment, status) in [("a", "refused"), ("c", "closed"), ("c", "closed")] {
+        let body = json!({ "payment": payment }).to_string();
+        assert_eq!(billing.post("/v1/payments/close", body).await?.1["status"], status);
+    }
+    assert_eq!(pay(2, "c", true).await, "payment_used");
+    assert_eq!(testbed.operator.ledger.totals().await?.deposited, 10_001);
+    Ok(())
+}
+
+#[tokio::test]
 async fn billing_s_slips_use_up_no_code_and_a_second_payment_is_refused() -> Result<()> {
     let testbed = start().await;
     let billing = Billing::at(&testbed.operator.cluster, "ledger-1")?;
