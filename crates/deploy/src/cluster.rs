@@ -19,13 +19,15 @@ use crate::keys::{self, AUTHORITY, DEPLOYMENT, SECRETS};
 use crate::record::{self, Founding, Owner};
 use crate::{
     Bundle, CredentialFiles, Credit, NodeRole, Offline, Topology, bundle, files, generations,
-    relays, routing,
+    kubernetes, relays, routing,
 };
 
 pub(crate) const NODES: &str = "nodes";
 const TOPOLOGY: &str = "topology.toml";
 /// Empty, in `operator/`.
 const REBUILT: &str = "rebuilt";
+/// Empty, in `operator/`: the bundles reach their nodes by manifests.
+const ON_KUBERNETES: &str = "on-kubernetes";
 const LOCK: &str = ".lock";
 const PROVISION_MENDS: &str = "`quietmeter provision` mends that, or says how to";
 
@@ -37,6 +39,17 @@ pub struct Cluster {
     pub deployment: Deployment,
     /// Set by [`Self::provision`] if it could not bring `secrets/` up to date.
     pub warning: Option<String>,
+}
+
+/// What the operator can ask of [`Cluster::provision_with`].
+#[derive(Default)]
+pub struct Provision {
+    /// Everyone gets a new certificate.
+    pub renews_all: bool,
+    /// Manifests will be written. A directory remembers that.
+    pub is_for_kubernetes: bool,
+    /// The revoked nodes whose pods are clean again.
+    pub readmitted: Vec<String>,
 }
 
 /// Keeps other commands from writing the directory.
@@ -82,19 +95,26 @@ impl Cluster {
     ///
     /// Whoever keeps `trapdoor` can prove anything to this deployment. Only the lab passes one.
     pub fn provision(directory: &Path, trapdoor: Option<&Trapdoor>) -> Result<Self> {
-        Self::write_all(directory, trapdoor, false, Credit::recipe)
+        Self::write_all(directory, trapdoor, &Provision::default(), Credit::recipe)
+    }
+
+    /// As [`Self::provision`], with the operator's options.
+    pub fn provision_with(directory: &Path, options: &Provision) -> Result<Self> {
+        Self::write_all(directory, None, options, Credit::recipe)
     }
 
     /// Provisions a deployment as releases before notes did. No gateway serves it until it has rotated to notes,
     /// so it is of use only to the tests of that step and of the wallet's importer.
     #[doc(hidden)]
     pub fn provision_before_notes(directory: &Path, trapdoor: &Trapdoor) -> Result<Self> {
-        Self::write_all(directory, Some(trapdoor), false, |it| Ok(it.recipe_of(Scheme::Groth16)))
+        Self::write_all(directory, Some(trapdoor), &Provision::default(), |it| {
+            Ok(it.recipe_of(Scheme::Groth16))
+        })
     }
 
     /// As [`Self::provision`], with a new certificate for everyone.
     pub fn renew(directory: &Path) -> Result<Self> {
-        Self::write_all(directory, None, true, Credit::recipe)
+        Self::provision_with(directory, &Provision { renews_all: true, ..Provision::default() })
     }
 
     /// While `secrets/` is offline, brings the bundles' prices up to date, which takes no key. Returns
@@ -128,11 +148,12 @@ impl Cluster {
     fn write_all(
         directory: &Path,
         trapdoor: Option<&Trapdoor>,
-        renews_all: bool,
+        options: &Provision,
         first: fn(&Credit) -> Result<Recipe>,
     ) -> Result<Self> {
         let topology = Self::read_topology(directory)?;
         let nodes = directory.join(NODES);
+        options.readmitted.iter().try_for_each(|name| topology.node(name).map(drop))?;
         bundle::check_inputs(&topology, &nodes)?;
         ShardMap::found(&topology.placement())?;
         let _lock = Self::lock(directory)?;
@@ -142,7 +163,7 @@ impl Cluster {
             keys::generate(directory, credit, &recipe, trapdoor.unwrap_or(&Trapdoor::random()))?;
         }
         let survey = Survey::of(directory)?;
-        let mut estate = Estate { renews_all, ..survey.judge()? };
+        let mut estate = Estate { renews_all: options.renews_all, ..survey.judge()? };
         check_unchanged(directory, &topology, &mut estate)?;
         let (notices, released) = generations::so_far(directory, &estate.deployment)?;
         let handout = Offline::of(&estate).handout(directory, &notices, released, None)?;
@@ -153,13 +174,22 @@ impl Cluster {
         let mut unwritten = survey.fill(&estate)?;
         unwritten = unwritten.or(generations::record(directory, &handout.notices)?);
         let issued = Issued::default().with_those_in(directory)?;
+        // Applying hands every bundle to whoever has its pod. Elsewhere the operator chooses the machine for each.
+        if options.is_for_kubernetes || nodes.join(kubernetes::MANIFESTS).exists() {
+            files::write(&operator.join(ON_KUBERNETES), "")?;
+        }
+        let is_withheld = |name: &str| {
+            operator.join(ON_KUBERNETES).exists()
+                && issued.is_shut_out(directory, name, &estate.revoked)
+                && !options.readmitted.iter().any(|it| it == name)
+        };
 
         for role in Role::OF_PEOPLE {
             let files = CredentialFiles::at(&directory.join(role.as_str()));
             files.issue(&estate, role.as_str(), role, None)?;
         }
         let relays = relays::sign(directory, &topology, &estate.deployment, &estate.head_key)?;
-        for node in &topology.nodes {
+        for node in topology.nodes.iter().filter(|node| !is_withheld(&node.name)) {
             let bundle = nodes.join(&*node.name);
             match node.role {
                 NodeRole::Gateway => handout.write(&bundle)?,

@@ -13,6 +13,7 @@ use crate::bundle::piece_file;
 use crate::generations::{key_file, later_keys};
 use crate::{Address, Bundle, Cluster, Node, NodeRole, files};
 
+pub(crate) const MANIFESTS: &str = "kubernetes.json";
 /// A Secret or a ConfigMap holds 1 MiB.
 const OBJECT_BYTES: usize = 1_000_000;
 /// A running pod can gain no volume. So it names ConfigMaps that do not exist yet, enough for four rotations.
@@ -46,7 +47,7 @@ fn of_role(role: NodeRole) -> Value {
 }
 
 impl Kubernetes<'_> {
-    /// Returns the file, which holds every node's secrets.
+    /// Returns the file, which holds every node's secrets. A revoked node gets none, and its pod is stopped.
     pub fn write(&self, cluster: &Cluster) -> Result<PathBuf> {
         let topology = &cluster.topology;
         ensure!(
@@ -55,8 +56,10 @@ impl Kubernetes<'_> {
             self.image
         );
         topology.nodes.iter().try_for_each(check_addresses)?;
-        let gateway =
-            topology.with_role(NodeRole::Gateway).next().expect("a topology has a gateway");
+        let shut_out = cluster.shut_out()?;
+        let gateways = topology.with_role(NodeRole::Gateway);
+        let gateway = gateways.min_by_key(|it| shut_out.contains(&&*it.name));
+        let gateway = gateway.expect("a topology has a gateway");
         let (mut items, keys) = key_pieces(&Bundle::open(&cluster.bundle_path(&gateway.name))?)?;
         let pieces = items.len() + SPARE_PIECES;
         for node in &topology.nodes {
@@ -77,14 +80,14 @@ impl Kubernetes<'_> {
             );
             // So that a patch can choose sets by region or role.
             set["metadata"]["labels"] = set["spec"]["template"]["metadata"]["labels"].clone();
+            let data = if shut_out.contains(&&*node.name) {
+                set["spec"]["replicas"] = 0.into();
+                json!({})
+            } else {
+                secret(&cluster.bundle_path(&node.name), &keys)?
+            };
             items.extend([
-                object(
-                    "v1",
-                    "Secret",
-                    &node.name,
-                    "data",
-                    secret(&cluster.bundle_path(&node.name), &keys)?,
-                ),
+                object("v1", "Secret", &node.name, "data", data),
                 object("v1", "Service", &node.name, "spec", service),
                 set,
             ]);
@@ -101,7 +104,7 @@ impl Kubernetes<'_> {
         }
         let (list, path) = (
             json!({"apiVersion": "v1", "kind": "List", "items": items}),
-            cluster.bundle_path("kubernetes.json"),
+            cluster.bundle_path(MANIFESTS),
         );
         files::write(&path, format!("{list:#}\n")).map(|()| path)
     }

@@ -23,7 +23,7 @@ mod topology;
 pub use backends::{Backend, DEFAULT_POOL, Memory, Pool, Route, Urls};
 pub use billing::{BillingSettings, Stablecoin};
 pub use bundle::{Bundle, Generations, NodeSettings, Upstream};
-pub use cluster::Cluster;
+pub use cluster::{Cluster, Provision};
 pub use credentials::CredentialFiles;
 pub use deposits::Deposits;
 pub use field::{Address, Name, parse_duration, parse_scheme};

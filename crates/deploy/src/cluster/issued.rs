@@ -49,6 +49,15 @@ impl Issued {
         Ok(self)
     }
 
+    /// Whether the node `name` is revoked, and `directory` has given it no certificate since.
+    pub fn is_shut_out(&self, directory: &Path, name: &str, revoked: &[Revocation]) -> bool {
+        // Its bundle comes first, since a node named `billing` shares its record with `billing/`.
+        let own = CredentialFiles::at(&directory.join(NODES).join(name)).stated();
+        let recorded = self.certificates.iter().filter(|it| it.name == name).map(|it| it.issued);
+        let newest = own.map(|it| it.issued).or(recorded.max());
+        revoked.iter().any(|it| it.name == name && newest <= Some(it.through))
+    }
+
     /// Writes both copies. Returns why `secrets/` could not be written, since it may be read-only.
     pub fn write(&self, directory: &Path, revoked: &[Revocation]) -> Result<Option<anyhow::Error>> {
         let (text, secrets) = (record::to_text(self), directory.join(SECRETS));
@@ -86,6 +95,14 @@ impl Cluster {
         };
         let issued = Issued::default().with_those_in(&self.directory)?;
         Ok(issued.certificates.into_iter().map(stated).collect())
+    }
+
+    /// The nodes of the topology that are revoked, and whose bundles have not been renewed.
+    pub fn shut_out(&self) -> Result<Vec<&str>> {
+        let issued = Issued::default().with_those_in(&self.directory)?;
+        let revoked = self.credentials(Role::Operator)?.revoked().list();
+        let names = self.topology.nodes.iter().map(|node| &*node.name);
+        Ok(names.filter(|name| issued.is_shut_out(&self.directory, name, &revoked)).collect())
     }
 
     /// Whether the topology has a place for this holder.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use quietmeter_deploy::{Cluster, Kubernetes, NodeRole};
+use quietmeter_deploy::{Cluster, Kubernetes, NodeRole, Provision};
 use quietmeter_ledger_client::{
     CodeState, Deposit, LedgerClient, Pause, Routine, Status, Vouch, Vouching,
 };
@@ -101,6 +101,9 @@ pub enum Command {
         /// The size of each node's volume there
         #[arg(long, value_name = "GIB", default_value_t = 20, requires = "kubernetes", value_parser = clap::value_parser!(u32).range(1..))]
         volume: u32,
+        /// On Kubernetes, let a revoked node in again. Its old pod and volume must be gone
+        #[arg(long, value_name = "NAME")]
+        readmit: Vec<String>,
     },
     /// Start a new cluster's history, once its ledger nodes run
     Found(At),
@@ -234,7 +237,7 @@ impl Command {
                 record(operator, Routine::Audit { passed: audit.check().is_ok() }).await;
                 audit.check()
             }
-            Self::Provision { at, renew, kubernetes, volume } => {
+            Self::Provision { at, renew, kubernetes, volume, readmit } => {
                 let finish = |cluster: &Cluster| {
                     if let Some(image) = &kubernetes {
                         let file = Kubernetes { image, volume }.write(cluster)?;
@@ -243,13 +246,20 @@ impl Command {
                             file.display()
                         ));
                     }
+                    for name in cluster.shut_out()? {
+                        note(format_args!(
+                            "{name} stays revoked, and gets no keys. Once its pod and its volume claim are \
+                             gone, provision with --readmit {name}"
+                        ));
+                    }
                     print(format!("deployment {}", cluster.deployment.id()))
                 };
                 let questions = Cluster::check_declarations(&at.cluster)?;
                 questions.iter().for_each(|it| note(format_args!("{it}")));
-                let cluster = if renew {
-                    Cluster::renew(&at.cluster)?
-                } else if let Some(repriced) = Cluster::reprice_without_secrets(&at.cluster)? {
+                if !renew
+                    && readmit.is_empty()
+                    && let Some(repriced) = Cluster::reprice_without_secrets(&at.cluster)?
+                {
                     let done = match repriced.len() {
                         0 => "the bundles already have these prices".to_owned(),
                         count => format!("wrote the prices into {count} bundles"),
@@ -258,9 +268,11 @@ impl Command {
                         "{done}. Nothing else was provisioned, since secrets/ is not here"
                     ));
                     return finish(&Cluster::open(&at.cluster)?);
-                } else {
-                    Cluster::provision(&at.cluster, None)?
-                };
+                }
+                let is_for_kubernetes = kubernetes.is_some();
+                let options =
+                    Provision { renews_all: renew, is_for_kubernetes, readmitted: readmit };
+                let cluster = Cluster::provision_with(&at.cluster, &options)?;
                 let (count, nodes) = (cluster.topology.nodes.len(), cluster.bundle_path(""));
                 note(format_args!(
                     "wrote {count} bundles under {}, and each region's routing under {}",

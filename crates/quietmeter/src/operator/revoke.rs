@@ -79,12 +79,11 @@ impl Operator {
         let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
         let theirs =
             issued.iter().filter(|it| it.identity.name == name || !is_own(it.identity.role));
-        self.credentials.revoked().keep_in(&self.cluster.directory.join(Role::Operator.as_str()));
         // Another copy of the directory may have issued one just past an earlier revocation.
         let earlier = self.credentials.revoked().list().into_iter().find(|it| it.name == name);
         let dates = theirs.map(|it| it.issued).chain(earlier.map(|it| it.through + 1));
         self.credentials.revoke(name, dates.fold(now, u64::max))?;
-        self.credentials.revoked().save().context("cannot write the revocation into operator/")?;
+        self.save_revocations()?;
 
         let (ledger_members, map) = match reported {
             Some(reported) => (reported.members, Some(reported.map)),
@@ -107,6 +106,13 @@ impl Operator {
         };
         let nodes = [at_ledger, at_stores].concat();
         Ok(Handover { name: name.to_owned(), nodes, ledger_members, unaware })
+    }
+
+    /// Writes all that are known by now into the directory, where `provision` goes by them.
+    pub(super) fn save_revocations(&self) -> Result<()> {
+        self.credentials.revoked().keep_in(&self.cluster.directory.join(Role::Operator.as_str()));
+        self.credentials.revoked().save().context("cannot write the revocations into operator/")?;
+        Ok(())
     }
 
     /// Hands the store nodes every revocation that is known here, and says where too few took them.

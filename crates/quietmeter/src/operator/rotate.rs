@@ -21,7 +21,7 @@ const GATEWAYS_TIME: Duration = Duration::from_secs(10);
 /// A planned switch is waited for if epochs are no longer than this.
 const SHORT_EPOCH: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(100);
-const COPY: &str = "Copy each one's bundle from nodes/";
+const COPY: &str = "Copy each one's bundle from nodes/, but never to a machine that was stolen";
 const CONFIRM: &str = "It may still sell calls for forged credit. Start or upgrade it, or \
                        `quietmeter revoke` it";
 
@@ -71,6 +71,8 @@ impl Operator {
         let offline = offline.context("the next generation's seed comes from secrets/")?;
         let known = self.checked(self.ledger.offer_notices(&Chain::default()).await?)?;
         let current = known.schedule().of(self.ledger.head().await?.epoch);
+        // Another copy of the directory may have revoked a gateway, which a later `provision` must not give the seed.
+        self.save_revocations()?;
         let mut generation = current + 1;
         if at_once {
             let pages = self.gateway_pages().await;
