@@ -35,7 +35,16 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Several devices could fund more deposits than a page holds](devices-fund-more-than-a-page-holds.md)
 - [One failed look-up kept a refund pending for five minutes](failed-look-up-hides-refund.md)
 - [A job that was a few seconds old when its only relay froze was not collected](job-before-a-freeze-is-not-collected.md)
+- [On Kubernetes, the steps for a theft gave the thief the new key](kubernetes-hands-thief-the-key.md)
+- [With some tokens, every payment was taken and none deposited](log-before-transfer.md)
+- [A narrow limit on searches stranded a payment](narrow-log-limit.md)
+- [The ledger disowned a payment if `once` differed](once-disowns-a-payment.md)
 - [Three small figures that did not add up](one-fee-in-two-histories.md)
+- [A stock client paid again and again for a code that was owed](owed-code-is-paid-again.md)
+- [A repaid debt was listed again after a restore](repaid-debt-is-listed-again.md)
+- [Restoring a newer backup threw its deposits away](restore-discards-newer-deposits.md)
+- [A restore threw the gateways' backlog away](restore-throws-backlog-away.md)
+- [A restored billing node kept a payment](restored-billing-node-keeps-a-payment.md)
 - [Two copies of a billing node funded one payment twice](two-billing-nodes-fund-twice.md)
 - [A roll showed two price lists for one price file](roll-shows-two-price-lists.md)
 - [A power cut lost an answer that only the gateway's kernel had](power-cut-charges-answer-in-kernel.md)

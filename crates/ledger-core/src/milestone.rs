@@ -109,6 +109,12 @@ impl Milestone {
         self.keepsake.as_ref().map(|it| (it.deposits, it.root))
     }
 
+    /// As if it had those deposits.
+    pub(crate) fn with_tree(mut self, (deposits, root): (u64, Root)) -> Self {
+        self.keepsake = self.keepsake.map(|it| Keepsake { deposits, root, ..it });
+        self
+    }
+
     /// Whether it is of a restored ledger that has yet to take the keepers' lists, and so has revealed nothing.
     pub fn is_recovering(&self) -> bool {
         self.keepsake.is_some() && self.rank().is_none()

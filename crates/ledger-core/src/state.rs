@@ -230,6 +230,9 @@ pub struct Added {
     /// The last generation in which a restore has lost deposits (D11).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) lost_in: Option<Generation>,
+    /// The largest tree that the last restore knew of and could not reach.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) missed: Option<(u64, Root)>,
     /// For each revoked name that has called since, when its newest certificate was issued.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub reissued: BTreeMap<String, u64>,

@@ -19,6 +19,8 @@ pub struct Books {
     drawn: u64,
     /// The ledger may then forget, but must pause payouts if it does (D7).
     pub may_have_lost_lists: bool,
+    /// Those of the backup that is being restored, and the history that this begins.
+    backed_up: Option<(u64, Vec<Funded>)>,
 }
 
 impl Books {
@@ -34,8 +36,18 @@ impl Books {
         self.take(told);
     }
 
+    pub fn restore_backup(&mut self, LedgerDisk { state, leaves, .. }: &LedgerDisk) {
+        self.backed_up = Some((state.history, leaves[..state.frontier.size() as usize].to_vec()));
+    }
+
     /// A ledger has ended its wait, and may now answer from this state.
     pub fn go_on_from(&mut self, disk: &LedgerDisk) {
+        // Whatever the keepers have lost.
+        if let Some((_, had)) = self.backed_up.take_if(|it| it.0 == disk.state.history) {
+            let has = &disk.leaves[..disk.state.frontier.size() as usize];
+            let is_cut = has.len() < had.len() && had.starts_with(has);
+            assert!(!is_cut, "a restore has thrown its backup's last deposits away");
+        }
         if self.may_have_lost_lists && disk.state.added.payouts.pause.is_some() {
             self.heads = disk.state.shown_heads().iter().map(|head| (head.height, *head)).collect();
             return (self.deposits, self.stubs, self.daily_limit) = Default::default();

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use quietmeter_credit::tree::Frontier;
-use quietmeter_protocol::{Epoch, Generation, Head, Root};
+use quietmeter_protocol::{Epoch, Generation, Head, Notices, Root};
 use serde::{Deserialize, Serialize};
 
 use super::cipher::{Cipher, Text};
@@ -59,6 +59,18 @@ impl Record {
         self.listing.as_ref().map(|it| it.rows)
     }
 
+    /// While its ledger waited for a rotation: a milestone that no tree reaches unless it has the lost deposits.
+    pub(super) fn of_lost_deposits(
+        &self,
+        summary: &Summary,
+        notices: &Notices,
+    ) -> Option<Milestone> {
+        let waits = summary.lost_in == Some(notices.schedule().of(self.milestone.head.epoch));
+        // 0.5.0 did not note what it had lost.
+        let missed = self.missed.unwrap_or((u64::MAX, summary.digest.root));
+        waits.then(|| self.milestone.clone().with_tree(missed))
+    }
+
     /// `None` likewise. The record must be this ledger's own.
     pub fn summary(&self, cipher: &Cipher) -> Option<Summary> {
         let text = cipher.decrypt(Text::Summary, self.rank().1, &self.listing.as_ref()?.summary);
@@ -71,6 +83,21 @@ impl State {
     fn digest(&self) -> Digest {
         let size = self.frontier.size();
         Digest { size, root: self.root(), payments: self.added.payments }
+    }
+
+    /// The deposits and heads of `record`, if a restored ledger is to take those in place of its own. It keeps its own if
+    /// they begin with just those, and its file had confirmed more. The keepers have then lost some, as in an earlier
+    /// restore from an older backup.
+    pub fn summary_to_take(
+        &self,
+        record: &Record,
+        cipher: &Cipher,
+        leaves: &impl Leaves,
+    ) -> io::Result<Option<Summary>> {
+        let Some(summary) = record.summary(cipher) else { return Ok(None) };
+        let (Digest { size, root, .. }, recovery) = (summary.digest, self.added.keeping.recovery);
+        let has_more = recovery.is_some_and(|it| !it.is_mixed && it.confirmed > size);
+        Ok((!has_more || leaves.root_at(size)? != root).then_some(summary))
     }
 
     /// The index from which a restored ledger needs the deposits of `source`, unless it has just those. It
@@ -89,8 +116,8 @@ impl State {
             problem: "the restored ledger has lost deposits, whose credit can be spent until the refund key is \
                       replaced, and it takes no deposit and redeems no voucher until then"
                 .into(),
-            advice: "Restart the gateways, run `quietmeter rotate --now`, and have billing send again every \
-                     deposit since the backup."
+            advice: "If you have a newer backup, restore that first. Otherwise restart the gateways, run `quietmeter \
+                     rotate --now`, and have billing send again every deposit since the backup."
                 .into(),
         })
     }
@@ -118,34 +145,39 @@ impl State {
     }
 
     /// Takes the heads of `summary`, whose deposits it has, and of any milestone that was `seen` and that its
-    /// tree leads to. Returns whether it misses one of those, or the head that its own file had `shown`.
+    /// tree leads to. Returns the largest tree that it misses of those, and of the head that its own file had `shown`.
     pub(super) fn take_heads(
         &mut self,
         summary: Option<&Summary>,
         seen: &[Milestone],
         shown: Option<Head>,
         leaves: &impl Leaves,
-    ) -> io::Result<bool> {
+    ) -> io::Result<Option<(u64, Root)>> {
         // An epoch comes only with its notices (K4).
         let (epoch, own) = (self.head().epoch, self.frontier.size());
         let holds = |(size, root)| io::Result::Ok(size <= own && leaves.root_at(size)? == root);
-        let mut has_lost = !shown.map_or(Ok(true), |head| holds((head.size, head.root)))?;
+        let heads = shown.into_iter().chain(seen.iter().map(|it| it.head));
+        let mut missed = None::<(u64, Root)>;
+        for tree in
+            heads.map(|it| (it.size, it.root)).chain(seen.iter().filter_map(Milestone::tree))
+        {
+            if !holds(tree)? && missed.is_none_or(|largest| largest.0 < tree.0) {
+                missed = Some(tree);
+            }
+        }
         if let Some(Summary { digest, heads, lost_in }) = summary {
             assert_eq!(*digest, self.digest(), "it would mint to take any other deposits");
             (self.heads, self.added.lost_in) = (heads.clone(), *lost_in);
         }
-        for milestone in seen {
-            let head = milestone.head;
-            let has_head = holds((head.size, head.root))?;
-            has_lost |= !(has_head && milestone.tree().map_or(Ok(true), holds)?);
-            if has_head && head.height >= self.head().height {
+        for head in seen.iter().map(|it| it.head) {
+            if holds((head.size, head.root))? && head.height >= self.head().height {
                 self.heads.retain(|own| own.size < head.size);
                 self.admit(head);
             }
         }
         // Wallets may have seen this root with a later checkpoint than any of these heads has.
         self.admit(checkpoints::at_newest(Head { epoch, ..self.head() }));
-        Ok(has_lost)
+        Ok(missed)
     }
 }
 

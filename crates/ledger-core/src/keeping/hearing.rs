@@ -1,8 +1,11 @@
 //! What keepers show, and what one process of a ledger node makes of that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
-use quietmeter_protocol::{Deployment, DeploymentId, Document, Epoch, HeadKey, HomeList, Notices};
+use quietmeter_protocol::{
+    Deployment, DeploymentId, Document, Epoch, HeadKey, HomeList, Notices, Root,
+};
 use quietmeter_shardmap::{Command, Duty, Holds, Version, majority};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +16,7 @@ use super::{
 };
 use crate::milestone::Milestone;
 use crate::payouts::Payouts;
-use crate::state::State;
+use crate::state::{Leaves, State};
 
 /// What a keeper syncs, together with the lists and the notices that it leads to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +31,8 @@ pub struct Record {
     /// Fields are only ever added here at the end, where earlier releases pass them by.
     holds: Option<Holds>,
     pub(super) listing: Option<Listing>,
+    /// So that a later restore can tell whether its file has all that was lost (D11).
+    pub(super) missed: Option<(u64, Root)>,
 }
 
 impl Record {
@@ -43,6 +48,7 @@ impl Record {
             homes: state.map.home_list_to_keep(),
             holds: state.holds_to_keep(),
             listing: None,
+            missed: state.added.missed,
         }
     }
 
@@ -55,7 +61,7 @@ impl Record {
     pub fn verify(signed: &[u8], id: &DeploymentId, deployment: &Deployment) -> Option<Self> {
         let content = Document::Record.verify(signed, id, &deployment.head_key).ok()?;
         // An earlier one ends before its last fields, and a zero there says that it has none.
-        postcard::from_bytes(&[content, &[0, 0]].concat()).ok()
+        postcard::from_bytes(&[content, &[0, 0, 0]].concat()).ok()
     }
 
     /// What a restored ledger commits before it adopts this record, to hold back the same moves (D6).
@@ -295,21 +301,22 @@ impl Hearing {
     /// The entry by which a restored ledger goes on from `record`, once it has that one's lists (D6).
     pub fn adoption(
         &self,
-        restored: &State,
+        (restored, leaves): (&State, &impl Leaves),
         record: &Record,
         notices: &Notices,
         are_lists_lost: bool,
         cipher: &Cipher,
-    ) -> Entry {
-        let summary = record.summary(cipher);
+    ) -> io::Result<Entry> {
+        let summary = restored.summary_to_take(record, cipher, leaves)?;
         let unlisted = summary.is_none().then(|| record.milestone.clone());
+        let lost = record.summary(cipher).and_then(|it| record.of_lost_deposits(&it, notices));
         // Otherwise any later record is of facts that were never kept.
         let later = self.seen_after(Some(record.rank())).filter(|_| are_lists_lost);
-        let seen = unlisted.into_iter().chain(later).collect();
+        let seen = unlisted.into_iter().chain(lost).chain(later).collect();
         let adoption = Some(record.adoption(notices, are_lists_lost));
         let extras = record.seats.iter().skip(restored.map.replicas()).filter(|_| !are_lists_lost);
         let extras = extras.map(|(name, _)| name.clone()).collect();
-        Entry::Recover(Ending { adoption, summary, seen, extras }.into())
+        Ok(Entry::Recover(Ending { adoption, summary, seen, extras }.into()))
     }
 
     /// The same with the lists of `restored` itself.

@@ -103,6 +103,9 @@ pub struct Recovery {
     /// The newest head that its file had shown. Keepers that went back with the ledger may have gone on without it.
     #[serde(default)]
     shown: Option<Head>,
+    /// So many of its file's deposits had been kept.
+    #[serde(default)]
+    confirmed: u64,
 }
 
 /// An entry of the log. Variants are only ever added, at the end.
@@ -191,14 +194,16 @@ impl Keeping {
     /// For a ledger that is being restored. It shows nothing until it has recovered, and that is kept.
     pub(crate) fn restore(&mut self, shown: Option<Head>) {
         let recovery = self.to_recover(false);
-        let recovery = Recovery { shown: recovery.shown.or(shown), ..recovery };
+        let shown = recovery.shown.or(shown);
+        let confirmed = recovery.confirmed.max(shown.map_or(0, |head| head.size));
+        let recovery = Recovery { shown, confirmed, ..recovery };
         (self.former, self.roll, self.extras) = Default::default();
         self.withheld = Some(Withheld { until: u64::MAX, ..Withheld::default() });
         (self.kept, self.recovery) = (0, Some(recovery));
     }
 
-    /// For a restore from this state. A backup holds only what was kept, though its log may not yet say so.
-    pub fn to_recover(&self, is_backup: bool) -> Recovery {
+    /// A backup holds only what was kept, though its log may not yet say so.
+    fn to_recover(&self, is_backup: bool) -> Recovery {
         let kept = if is_backup { self.facts } else { self.kept };
         let floor = if kept > 0 {
             Some((self.began, kept))
@@ -211,6 +216,7 @@ impl Keeping {
             source: None,
             is_mixed: false,
             shown: None,
+            confirmed: 0,
         })
     }
 
@@ -236,6 +242,16 @@ impl Keeping {
 }
 
 impl State {
+    /// For a restore from this state.
+    pub fn to_recover(&self, is_backup: bool) -> Recovery {
+        let recovery = self.added.keeping.to_recover(is_backup);
+        let is_all_kept = is_backup && !self.is_recovering();
+        Recovery {
+            confirmed: if is_all_kept { self.frontier.size() } else { recovery.confirmed },
+            ..recovery
+        }
+    }
+
     /// The present keepers.
     pub fn seats(&self) -> Seats {
         let seats = self.map.shard(KEEPERS).expect("a map has a shard").seats.iter();
@@ -413,11 +429,11 @@ impl State {
                     .as_ref()
                     .map_or(!recovery.is_mixed, |it| self.wants_deposits(&it.digest).is_none());
                 if has_deposits && self.has_stubs_for(adoption.as_ref(), recovery) {
-                    let has_lost =
+                    self.added.missed =
                         self.take_heads(summary.as_ref(), seen, recovery.shown, leaves)?;
                     self.go_on_from(adoption.as_ref());
                     self.seat_extras(extras);
-                    if has_lost {
+                    if self.added.missed.is_some() {
                         self.added.lost_in = Some(self.generation());
                     }
                 }

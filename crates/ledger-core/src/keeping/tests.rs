@@ -139,7 +139,10 @@ impl Ledger {
 
     /// A keeper hands `list` back as that of `record`, one deposit at a time and each twice, for a while.
     fn take_deposits(&mut self, record: &Record, list: &[Funded]) {
-        let source = record.summary(&cipher()).unwrap().digest;
+        let Some(summary) = self.0.summary_to_take(record, &cipher(), &self.1).unwrap() else {
+            return;
+        };
+        let source = summary.digest;
         for _ in 0..20 {
             let Some(from) = self.0.wants_deposits(&source) else { return };
             let deposits = Vec::from_iter(list.get(from as usize).copied());
@@ -149,9 +152,9 @@ impl Ledger {
     }
 
     fn end(&mut self, hearing: &Hearing, record: &Record, are_lists_lost: bool) {
-        let entry =
-            hearing.adoption(&self.0, record, &Notices::default(), are_lists_lost, &cipher());
-        self.apply(Change::Keeping(entry));
+        let (own, notices) = ((&self.0, &self.1), Notices::default());
+        let entry = hearing.adoption(own, record, &notices, are_lists_lost, &cipher());
+        self.apply(Change::Keeping(entry.unwrap()));
     }
 }
 
@@ -390,10 +393,47 @@ fn a_restore_has_just_the_keepers_deposits_and_heads_whatever_its_file_had() {
         assert_eq!((restored.0.is_recovering(), restored.0.wait_for_rotation()), (false, None));
         assert_eq!(restored.0.lacks(&meanwhile), None);
     }
-    let mut restored = lost.restored(2);
-    restored.adopt(&first, false);
-    assert_eq!((restored.0.is_recovering(), restored.0.totals()), (false, first.0.totals()));
+    let (mut restored, fork) = (lost.restored(2), first.with(&[5]));
+    restored.adopt(&fork, false);
+    assert_eq!((restored.0.is_recovering(), restored.0.totals()), (false, fork.0.totals()));
     assert!(restored.0.wait_for_rotation().is_some(), "its file had shown those deposits");
+}
+
+#[test]
+fn a_newer_backup_brings_back_what_a_restore_has_lost_and_only_all_of_it_ends_the_wait() {
+    let older = Ledger::paying().with(&[1]);
+    let newer = older.with(&[2]);
+    let lost = newer.with(&[3]);
+    for is_noticed in [true, false] {
+        let (mut last, mut hearing) = (older.restored(2), Hearing::default());
+        if is_noticed {
+            hearing.witness(&Milestone::of(&lost.0));
+        }
+        last.end(&hearing, &older.record(), true);
+        for (history, (file, has)) in
+            (3..).zip([(&older, &older), (&newer, &newer), (&older, &newer), (&lost, &lost)])
+        {
+            let mut next = file.restored(history);
+            next.adopt(&last, false);
+            assert_eq!((next.0.is_recovering(), next.0.totals()), (false, has.0.totals()));
+            assert_eq!(roots(&next.0), roots(&has.0));
+            let lacks_some = is_noticed && has.0.totals() != lost.0.totals();
+            assert_eq!(next.0.wait_for_rotation().is_some(), lacks_some, "{history}");
+            last = next;
+        }
+    }
+}
+
+#[test]
+fn a_loss_of_unknown_extent_calls_for_a_rotation_whatever_is_restored() {
+    let older = Ledger::paying().with(&[1]);
+    let (lost, mut first, mut hearing) = (older.with(&[2]), older.restored(2), Hearing::default());
+    hearing.witness(&Milestone::of(&lost.0));
+    first.end(&hearing, &older.record(), true);
+    first.0.added.missed = None;
+    let mut second = lost.restored(3);
+    second.adopt(&first, false);
+    assert!(second.0.totals() == lost.0.totals() && second.0.wait_for_rotation().is_some());
 }
 
 #[test]

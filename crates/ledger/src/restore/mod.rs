@@ -56,7 +56,7 @@ async fn rewrite(config: &Config, disk: Disk, topology: Option<Vec<NodeSpec>>) -
     state.added.payouts.note_whole_generations(then);
     // The log's payouts are left out, so the list is as it was before the log.
     let is_backup = disk.read(Reading::get).await? == Some(Purpose::Backup);
-    let recovery = state.added.keeping.to_recover(is_backup);
+    let recovery = state.to_recover(is_backup);
     let mut changes = safe_to_apply(log, state.added.schedule.newest());
     changes.push(Change::Upgrade(FORMAT));
     let mut state = apply(&disk, state, changes).await?;

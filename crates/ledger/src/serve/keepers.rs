@@ -111,9 +111,13 @@ async fn show(
     if !replica.when(WATCH_HOLD, |it, state| !it.is_waiting() || is_wanted(it, state)).await {
         return Ok(None);
     }
-    let state = &replica.applied().state;
+    let applied = replica.applied();
+    let state = &applied.state;
     if replica.keepers.are_awaited() {
-        let wanted = keeper.listed().and_then(|record| wanted_deposits(node, state, record));
+        let wanted = match keeper.listed() {
+            Some(record) => wanted_deposits(node, &applied, record).await?,
+            None => None,
+        };
         return Ok(Some(match wanted {
             Some((_, from)) => KeeperAnswer::HandBackRows(from),
             None => KeeperAnswer::HandBack(state.added.payouts.tally),
@@ -200,9 +204,15 @@ fn adopts(hearing: &Hearing, state: &State, record: &Record) -> Option<bool> {
 }
 
 /// What stands for the deposits of `record`, and the index from which a restored ledger needs them, if it does.
-fn wanted_deposits(node: &Node, state: &State, record: &Record) -> Option<(Digest, u64)> {
-    let source = record.summary(&node.cipher)?.digest;
-    Some((source, state.wants_deposits(&source)?))
+async fn wanted_deposits(
+    node: &Node,
+    applied: &Arc<Applied>,
+    record: &Record,
+) -> Result<Option<(Digest, u64)>, Failure> {
+    let (own, record, cipher) = (applied.clone(), record.clone(), node.cipher.clone());
+    let read = move |disk: &Reading| own.state.summary_to_take(&record, &cipher, &disk.tree()?);
+    let source = node.disk.read(read).await.map_err(unavailable)?.map(|it| it.digest);
+    Ok(source.and_then(|source| Some((source, applied.state.wants_deposits(&source)?))))
 }
 
 /// The ledger goes on only from deposits that lead to the signed record, so a keeper cannot mint (D10).
@@ -216,14 +226,16 @@ async fn take_rows(node: &Node, record: &Record, from: u64, rows: &[u8]) -> Resu
     // Even no deposits can be news, to a ledger that has some.
     let first = pages.next().unwrap_or_default();
     for (from, page) in (from..).step_by(BATCH).zip([first].into_iter().chain(pages)) {
-        let state = &replica.current().await?.state;
+        let current = replica.current().await?;
+        let state = &current.state;
         if !state.is_recovering() {
             break;
         } else if adopts(&replica.keepers.hearing.borrow(), state, record).is_none() {
             return Err(unavailable("this node has not asked for that list"));
         }
         // Another keeper may have been quicker.
-        if let Some((source, _)) = wanted_deposits(node, state, record).filter(|it| it.1 == from) {
+        let wanted = wanted_deposits(node, &current, record).await?;
+        if let Some((source, _)) = wanted.filter(|it| it.1 == from) {
             let entry = Entry::TakeDeposits { source, from, deposits: page.to_vec() };
             replica.forward(Change::Keeping(entry)).await?;
         }
@@ -244,7 +256,8 @@ async fn take_back(
     }
     let replica = node.replica()?;
     replica.hold_for_witnesses().await?;
-    let state = &replica.current().await?.state;
+    let current = replica.current().await?;
+    let state = &current.state;
     if !state.is_recovering() {
         return Ok(());
     }
@@ -263,13 +276,12 @@ async fn take_back(
     for command in record.holds_for(state) {
         replica.forward(Change::Map(command)).await?;
     }
-    let entry = replica.keepers.hearing.borrow().adoption(
-        state,
-        record,
-        &notices,
-        are_lists_lost,
-        &node.cipher,
-    );
+    let (hearing, own) = (replica.keepers.hearing.borrow().clone(), current.clone());
+    let (record, cipher) = (record.clone(), node.cipher.clone());
+    let read = move |disk: &Reading| {
+        hearing.adoption((&own.state, &disk.tree()?), &record, &notices, are_lists_lost, &cipher)
+    };
+    let entry = node.disk.read(read).await.map_err(unavailable)?;
     replica.end_wait(Some(entry)).await?;
     tracing::info!(
         deposits = state.frontier.size(),

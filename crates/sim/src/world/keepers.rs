@@ -70,10 +70,6 @@ pub(super) struct Keepers {
     sets: Vec<Vec<NodeId>>,
 }
 
-fn digest_of(record: &Record) -> Digest {
-    record.summary(&cipher()).expect("every record here has deposits").digest
-}
-
 impl World {
     pub(super) fn start_keeper(&mut self, node: NodeId) {
         if !self.keepers.running.values().any(|it| it.node == node && it.old.is_none()) {
@@ -174,12 +170,12 @@ impl World {
             }
             self.hand_deposits_back(&record, &rows);
             // The ledger may be lost again with part of the list.
-            if self.ledger().disk.state.wants_deposits(&digest_of(&record)).is_none() {
+            if self.wanted_deposits(&record).is_none() {
                 let (Ledger { hearing, disk, .. }, notices) = (self.ledger(), Notices::default());
-                let entry =
-                    hearing.adoption(&disk.state, &record, &notices, are_lists_lost, &cipher());
+                let own = (&disk.state, &disk.leaves);
+                let entry = hearing.adoption(own, &record, &notices, are_lists_lost, &cipher());
                 self.counts.adoptions += 1;
-                self.end_wait(Some(entry));
+                self.end_wait(Some(entry.expect("memory does not fail")));
             } else {
                 self.show_keeper(kid);
             }
@@ -188,10 +184,17 @@ impl World {
         self.run_ledger();
     }
 
+    fn wanted_deposits(&mut self, record: &Record) -> Option<(Digest, u64)> {
+        let LedgerDisk { state, leaves, .. } = &*self.ledger().disk;
+        let summary = state.summary_to_take(record, &cipher(), leaves);
+        let source = summary.expect("memory does not fail")?.digest;
+        Some((source, state.wants_deposits(&source)?))
+    }
+
     /// One page of one or two deposits.
     fn hand_deposits_back(&mut self, record: &Record, rows: &[u8]) {
-        let (source, most) = (digest_of(record), 1 + self.dice.below(2));
-        if let Some(from) = self.ledger().disk.state.wants_deposits(&source) {
+        let most = 1 + self.dice.below(2);
+        if let Some((source, from)) = self.wanted_deposits(record) {
             let page = rows[from as usize * ROW_BYTES..].chunks(most * ROW_BYTES).next();
             let deposits =
                 cipher().deposits(from, page.unwrap_or_default()).expect("they are true");

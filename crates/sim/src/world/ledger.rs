@@ -319,10 +319,13 @@ impl World {
         let is_backup = !takes_own_file || books.may_have_lost_lists;
         let backup = backups.values().nth(pick % backups.len()).expect("it is there");
         let mut disk = LedgerDisk::clone(if is_backup { backup } else { own });
-        disk.state.added.keeping.recovery = Some(disk.state.added.keeping.to_recover(is_backup));
+        disk.state.added.keeping.recovery = Some(disk.state.to_recover(is_backup));
         let restored = disk.state.restored(restoration.version, restoration);
         disk.state = restored.expect("the topology is valid");
         (*is_refused, *highest) = (false, restoration.version);
+        if is_backup {
+            books.restore_backup(&disk);
+        }
         self.restart_ledger(disk.into());
         self.run_ledger();
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_shardmap::NodeId;
+use quietmeter_shardmap::{Command, NodeId};
 use quietmeter_store_core::reopening::{Prospect, prospect};
 use quietmeter_store_core::wide::is_wide;
 use quietmeter_store_core::{Kind, ReplicaAnswer, Reply, Slot, Storage, Trust};
@@ -17,7 +17,8 @@ use crate::disk::SimDisk;
 use crate::profile::Weather;
 
 impl World {
-    /// Loses a majority of the disks, soon after the survivors have had their chance to copy them.
+    /// Loses a majority of the disks, soon after the survivors have had their chance to copy them. Or it loses the
+    /// ledger with them, and the survivors start only once that is restored.
     pub(super) fn collapse(&mut self) -> Verdict {
         let lull = self.dice.between(0..=self.profile.outage);
         if self.dice.percent(50) {
@@ -26,14 +27,27 @@ impl World {
             }
         }
         self.pass(lull)?;
-        self.network = Network::default();
-        let chance = self.dice.between(0..=QUIET);
-        self.pass(chance)?;
+        let loses_ledger = self.dice.clone().percent(30);
+        if !loses_ledger {
+            self.network = Network::default();
+            let chance = self.dice.between(0..=QUIET);
+            self.pass(chance)?;
+        }
         let (count, first) = (self.profile.nodes, self.dice.below(self.profile.nodes));
         for node in (first..=first + count / 2).map(|at| NodeId((at % count) as u32)) {
             self.kill_store(node, 100);
             *self.disk(node) = SimDisk::blank(self.dice.fork());
             self.mark_damaged(node);
+        }
+        if loses_ledger {
+            self.nodes().for_each(|node| self.kill_store(node, 100));
+            self.restore_now();
+            self.network = Network::default();
+            self.wait_for("the store nodes to show their views", |it| !it.map.awaits_nodes())?;
+            self.pass(QUIET)?;
+            for shard in self.map.unwitnessed() {
+                self.apply(&Command::Reopen { shard, view: 0, lost: Vec::new() });
+            }
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! S29: what a gateway has run or signed reaches every seat, and it knows when it has not.
 
 use quietmeter_protocol::Money;
-use quietmeter_shardmap::NodeId;
+use quietmeter_shardmap::{Command, NodeId, Restoration, ShardMap, Topology};
 use quietmeter_store_core::limits::{
     BATCH_GAP, MAX_BACKLOG_BYTES, NOTICE_BYTES, PULL_IDLE, SWEPT_WITHIN,
 };
@@ -191,4 +191,34 @@ fn a_batch_is_confirmed_only_once_a_power_cut_would_keep_it() {
     stage.node(Z).on_request(now, 0, Request::Notices { tag: 1, notices });
     assert_eq!(stage.node(Z).outputs().count(), 0);
     assert_eq!(stage.outputs(Z).len(), 1);
+}
+
+#[test]
+fn a_backlog_outlasts_a_restore_that_lacks_its_node_and_renumbers_it() {
+    let mut stage = Stage::new(3, 0);
+    let mut gateway = stage.gateway();
+    gateway.on_link(stage.now, NodeId(2), None);
+    stage.sign(&mut gateway, 1);
+
+    // The backup is from before Z took another node's place.
+    let mut nodes = Vec::from_iter(stage.map.nodes().map(|(_, node)| node.spec.clone()));
+    let z = nodes[2].clone();
+    (nodes[2].name, nodes[2].address) = ("former".into(), "former".into());
+    let backup =
+        ShardMap::found(&Topology { nodes, replicas: 3, shards: Some(1), round_trips: vec![] });
+    let restoration = Restoration { version: stage.map.version() + 1000, topology: None };
+    let mut restored = backup.unwrap().restored(&restoration).unwrap();
+    gateway.on_map(restored.clone().into());
+    restored.apply(&Command::Add(z)).unwrap();
+    gateway.on_map(restored.into());
+
+    (2..4).for_each(|node| gateway.on_link(stage.now, NodeId(node), Some(1)));
+    gateway.tick(stage.now + BATCH_GAP);
+    let told = gateway.effects().filter_map(|effect| match effect {
+        Effect::Send { to, request: Request::Notices { notices, .. }, .. } => {
+            notices.iter().any(|it| it.0 == slot(1)).then_some(to)
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(told), [NodeId(3)]);
 }

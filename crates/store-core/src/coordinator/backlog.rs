@@ -55,6 +55,8 @@ struct Queue {
 
 pub(super) struct Backlog {
     queues: BTreeMap<NodeId, Queue>,
+    /// By name, those of nodes that a restored ledger has yet to learn of. They do not count in `bytes`.
+    aside: BTreeMap<String, Queue>,
     bytes: usize,
     /// Nothing is to be sent before this.
     pub due: Tick,
@@ -122,7 +124,15 @@ impl Backlog {
     pub fn new(seed: [u8; 32], map: &ShardMap) -> Self {
         let random = ChaCha12Rng::from_seed(blake3::derive_key("quietmeter backlog", &seed));
         let queues = seated(map).into_iter().map(|node| (node, Queue::new())).collect();
-        Self { queues, bytes: 0, due: Tick::MAX, has_shaken: true, seeks_assurance: false, random }
+        Self {
+            queues,
+            aside: BTreeMap::new(),
+            bytes: 0,
+            due: Tick::MAX,
+            has_shaken: true,
+            seeks_assurance: false,
+            random,
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -236,6 +246,7 @@ impl Backlog {
 
     /// A seat's next holder gets nothing of its last one's queue, and reads that in its rejoin.
     pub fn on_map(&mut self, old: &ShardMap, new: &ShardMap) {
+        self.follow_names(old, new);
         for (id, shard) in new.shards() {
             for seat in &shard.seats {
                 let former = old.shard(id).and_then(|old| old.seat_of(seat.member.node));
@@ -244,9 +255,26 @@ impl Backlog {
                 }
             }
         }
-        let seated = seated(new);
-        self.queues.retain(|node, _| seated.contains(node));
+        // Until a restore ends, the seats may be a backup's, which have moved since.
+        if !new.is_restoring() {
+            let seated = seated(new);
+            self.queues.retain(|node, _| seated.contains(node));
+            self.aside.clear();
+        }
         self.bytes = self.queues.values().map(|queue| queue.bytes).sum();
+    }
+
+    /// A restored ledger may lack a node that was added after its backup, or give it another number.
+    fn follow_names(&mut self, old: &ShardMap, new: &ShardMap) {
+        fn name(map: &ShardMap, node: NodeId) -> Option<&String> {
+            map.node(node).map(|node| &node.spec.name)
+        }
+        let moved = self.queues.extract_if(.., |node, _| name(old, *node) != name(new, *node));
+        self.aside.extend(moved.filter_map(|(node, it)| Some((name(old, node)?.clone(), it))));
+        for (name, queue) in self.aside.extract_if(.., |name, _| new.node_named(name).is_some()) {
+            self.queues.insert(new.node_named(&name).expect("it was found"), queue);
+            self.has_shaken = true;
+        }
     }
 
     /// Cheap when nothing is due.

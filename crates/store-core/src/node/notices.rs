@@ -1,7 +1,7 @@
 //! S29: taking in what a gateway has acted on without this replica's vote.
 
 use quietmeter_protocol::Home;
-use quietmeter_shardmap::Bench;
+use quietmeter_shardmap::{Bench, ShardMap};
 
 use super::Node;
 use super::io::{Asker, Io};
@@ -20,18 +20,24 @@ impl<S: Storage> Node<S> {
         if self.member().is_none() {
             return Ok(());
         }
-        let (mut has_taken, mut has_passed_over) = (false, false);
+        let (mut has_taken, mut has_passed_over, mut is_early) = (false, false, false);
         for (Slot { shard, key }, notice) in notices {
-            match self.replicas.get_mut(&shard).filter(|replica| replica.takes_notices()) {
-                Some(replica) => {
+            match self.replicas.get_mut(&shard) {
+                Some(replica) if replica.takes_notices() => {
                     replica.take_notice(&mut self.io, key, notice)?;
                     has_taken = true;
                 }
-                None => has_passed_over |= shard.home() == Home::NONE,
+                _ if shard.home() != Home::NONE => {}
+                Some(replica) if replica.awaits_its_seat(&self.map) => is_early = true,
+                _ => has_passed_over = true,
             }
         }
         if has_taken {
             self.note_vote();
+        }
+        // Any answer would make the gateway drop what may be the only copy. With none, it sends the batch again.
+        if is_early {
+            return Ok(());
         }
         let window = self.copied_at.map(|at| self.io.now - at + SWEPT_WITHIN);
         let noted = if has_passed_over { Noted::PassedOver } else { Noted::Synced { window } };
@@ -66,6 +72,11 @@ impl Replica {
     /// An empty disk is no survivor, and a notice would start an epoch that its rejoin could import whole.
     fn takes_notices(&self) -> bool {
         self.role == Role::Voting || self.was_whole()
+    }
+
+    /// S15: a restored ledger has yet to seat the shard, and this disk may then turn out to be its survivor.
+    fn awaits_its_seat(&self, map: &ShardMap) -> bool {
+        self.progress.whole_since.is_some() && map.shard(self.id).is_some_and(|it| !it.has_view())
     }
 
     fn take_notice<S: Storage>(
