@@ -35,7 +35,6 @@ enum Planted {
     LaggingNodeSaysUnused,
     PaymentIsNotNamed,
     LedgerTakesAnIdTwice,
-    CodeIsJudgedBeforeTheId,
     DebtsAreNotReviewed,
     ChainIsNotRead,
     PlaceIsNotRestored,
@@ -215,11 +214,7 @@ impl State {
                 .iter()
                 .any(|it| id.is_some() && it.1.1 == id && *it.0 != code.commitment);
         let own = self.ledger.get(&code.commitment);
-        let is_heeded = match self.planted {
-            Some(Planted::LedgerTakesAnIdTwice) => false,
-            Some(Planted::CodeIsJudgedBeforeTheId) => own.is_none(),
-            _ => true,
-        };
+        let is_heeded = self.planted != Some(Planted::LedgerTakesAnIdTwice);
         match own {
             _ if has_funded_another && is_heeded => CodeState::IdIsUsed,
             Some(&(amount, by)) => {
@@ -633,7 +628,6 @@ fn each_planted_mistake_is_caught() {
         LaggingNodeSaysUnused,
         PaymentIsNotNamed,
         LedgerTakesAnIdTwice,
-        CodeIsJudgedBeforeTheId,
         DebtsAreNotReviewed,
         ChainIsNotRead,
         PlaceIsNotRestored,
