@@ -230,6 +230,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [One machine](finality.md) that decides when a charge is final.
 - [Parking answers on disks](parking.md), so that they outlive their gateways.
 - [A repeat collects its answer](collecting.md), so that a call need not wait out an outage.
+- [One record of a call](one-record.md), from which a repeat collects or is refused.
 - [An expected failure must fail for its reason](expected-failures.md).
 - [Old and new money](old-and-new-money.md). What a wallet holds back after a restore has lost a deposit.
 - [How a socket ends](finishing.md). It finishes the work that it has charged for.

@@ -1,5 +1,7 @@
 # A repeat collects its answer
 
+This is what 0.5.0 did. [One record of a call](one-record.md) has replaced its files.
+
 ## The problem
 
 A call whose only relay froze gave its app neither an answer nor an error for ten minutes. [An earlier error](waybills.md#an-error-within-two-minutes-cannot-be-had-too) would have lost a paid answer, since the gateway forgot it

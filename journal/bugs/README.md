@@ -8,8 +8,10 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Private ports listened on every interface](admin-on-public-address.md)
 - [An interrupted `allow` was repeated wrongly in three ways](allow-repeated-elsewhere.md)
 - [An allowance expired before the date that its owner was shown](allowance-expires-before-the-date-shown.md)
+- [A request with another allowed header got a lost answer](allowed-header-collects-another-requests-answer.md)
 - [A wallet that only allowed or withdrew was lost to its words](allowing-files-no-signpost.md)
 - [A provider could alter the state in another copy's refund ticket](altered-state-of-a-copys-spend.md)
+- [One app of a proxy got another's answer](another-token-is-given-the-parked-answer.md)
 - [An HTTP/2 backend that answers an upload and reads no more holds it for ten minutes](answered-upload-hangs.md)
 - [After 4,096 pruned epochs, an audit counted an ended generation's payouts again](audit-counts-lapsed-payouts.md)
 - [A second upgrade took true disks for outdated ones](back-then-upgrade-shuts-store.md)
@@ -31,20 +33,35 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`balance` and `history` listed money twice, or blamed a copy](books-by-amounts.md)
 - [A busy gateway forgot answers that were in flight](busy-gateway-forgets-answer.md)
 - [A backend that died during a long download was paid in full](backend-death-charges-long-download.md)
+- [A call that left just before an outage could not be collected](call-that-left-just-before-outage-cannot-be-collected.md)
+- [A collected answer had the first try's JSON-RPC id](collected-answer-has-the-earlier-rpc-id.md)
+- [A date that was put right lost a paid answer](corrected-date-loses-answer-and-pays-twice.md)
 - [Setting the date ahead reset the package's daily cap](date-resets-packages-cap.md)
+- [A delivered call left its answer to the next equal call](delivered-call-leaves-its-answer-to-the-next.md)
 - [Several devices could fund more deposits than a page holds](devices-fund-more-than-a-page-holds.md)
 - [One failed look-up kept a refund pending for five minutes](failed-look-up-hides-refund.md)
 - [A job that was a few seconds old when its only relay froze was not collected](job-before-a-freeze-is-not-collected.md)
+- [A collection that was killed was paid for again](killed-collection-is-paid-again-unrefused.md)
+- [A killed proxy reset a connection after a whole reply](killed-proxy-resets-after-whole-reply.md)
 - [On Kubernetes, the steps for a theft gave the thief the new key](kubernetes-hands-thief-the-key.md)
 - [With some tokens, every payment was taken and none deposited](log-before-transfer.md)
 - [A narrow limit on searches stranded a payment](narrow-log-limit.md)
 - [The ledger disowned a payment if `once` differed](once-disowns-a-payment.md)
 - [Three small figures that did not add up](one-fee-in-two-histories.md)
+- [A killed proxy's call was forgotten before the store had decided it](orphan-ages-while-undecided.md)
 - [A stock client paid again and again for a code that was owed](owed-code-is-paid-again.md)
+- [A wallet's own resumes used up its patience](own-resumes-count-as-breaks.md)
+- [The package's calls hung behind a silent relay](package-hangs-behind-silent-relay.md)
+- [The web wallet lost paid answers, and told its user wrong things](page-loses-answers-and-says-wrong-things.md)
+- [A paid `GET` was not collected after ten minutes](paid-download-is-not-collected-after-ten-minutes.md)
+- [A charged call was told that its refund was safe](parked-answer-is-called-refunded.md)
 - [A repaid debt was listed again after a restore](repaid-debt-is-listed-again.md)
+- [A repeat paid again while the gateway with its answer was away](repeat-pays-again-while-parked-answer-is-away.md)
+- [Vain collecting used up the minute in which a repeat is refused](repeat-within-a-minute-is-not-refused-after-outage.md)
 - [Restoring a newer backup threw its deposits away](restore-discards-newer-deposits.md)
 - [A restore threw the gateways' backlog away](restore-throws-backlog-away.md)
 - [A restored billing node kept a payment](restored-billing-node-keeps-a-payment.md)
+- [Equal calls hung for ten minutes, and then lost their answers](second-of-two-equal-calls-is-not-put-off.md)
 - [Two copies of a billing node funded one payment twice](two-billing-nodes-fund-twice.md)
 - [A roll showed two price lists for one price file](roll-shows-two-price-lists.md)
 - [A power cut lost an answer that only the gateway's kernel had](power-cut-charges-answer-in-kernel.md)
@@ -415,6 +432,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The wallet's model lost money in one seed, and overstated a balance in another](two-seeds-of-the-wallets-model.md)
 - [A maintenance page cost a whole batch](unanswered-calls-charged.md)
 - [Undoing a restore node by node discarded the true ledger](undone-restore-discards-the-ledger.md)
+- [A repeat that did not finish threw the answer away](unfinished-repeat-throws-parked-answer-away.md)
 - [A job with no report: failed and charged, or finished and free](unknown-failure-costs-max-units.md). Not wholly fixed
 - [A copy destroyed the money in a merge that 0.3.0 made](unmarked-merge-lost.md). Not wholly fixed
 - [A snapshot withdrew again when nobody said whom its payout had paid](unnamed-redemption-withdraws-again.md)
@@ -437,6 +455,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A wallet gave up answers that it could still have had](wallet-gives-paid-answers-up.md)
 - [The web wallet stated what it did not know, and took fees in silence](web-wallet-states-wrong-figures.md)
 - [`withdraw` took only a part, or gave a false reason for failing](withdraw-all.md)
+- [A paid answer could not be collected once its model was withdrawn](withdrawn-model-strands-paid-answer.md)
 - [Lists of names mistook work for errors, and errors for work](work-after-error-is-free.md)
 - [One node's wrong date went into the ledger for good](wrong-clock-sets-dates.md)
 - [A test killed a proxy before its download was settled](repeat-is-refused-twice.md)

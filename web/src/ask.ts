@@ -1,6 +1,6 @@
 // One streamed answer, from OpenAI's chat API.
 
-import type { Model, Wallet } from "./quietmeter/browser.js";
+import type { Wallet } from "./quietmeter/browser.js";
 import { Refused } from "./trouble.js";
 
 export interface Message {
@@ -13,9 +13,17 @@ interface Event {
   choices?: { delta?: { content?: string | null; refusal?: string | null }; finish_reason?: string | null }[];
 }
 
-export function ask(wallet: Wallet, model: Model, messages: Message[], tokens: number, signal: AbortSignal): Promise<Response> {
-  const body = JSON.stringify({ model: model.name, max_tokens: tokens, stream: true, messages });
-  return wallet.fetch("/v1/chat/completions", { method: "POST", headers: { "content-type": "application/json" }, body, signal });
+/** With the same `key`, a question gets the answer that has been paid for, if that was lost. The key stays in the wallet. */
+export interface Order {
+  model: string;
+  tokens: number;
+  key: string;
+}
+
+export function ask(wallet: Wallet, { model, tokens, key }: Order, messages: Message[], signal: AbortSignal): Promise<Response> {
+  const body = JSON.stringify({ model, max_tokens: tokens, stream: true, messages });
+  const headers = { "content-type": "application/json", "idempotency-key": key };
+  return wallet.fetch("/v1/chat/completions", { method: "POST", headers, body, signal });
 }
 
 /** What the user is told of an answer that has ended for this reason. Servers have several words for a whole one. */

@@ -1,20 +1,26 @@
 // The conversation. Each tab has its own, which outlasts a reload and goes when the tab is closed.
 
-import { ask, type Message, readAnswer } from "./ask.js";
+import { ask, type Message, type Order, readAnswer } from "./ask.js";
 import { askAboutPrices } from "./consent.js";
 import { button, byId, make, onPress, pause, report, tell, withdrawReport } from "./dom.js";
 import { dollars, type Model, type Wallet } from "./quietmeter/browser.js";
 import type { Site } from "./site.js";
-import { explain, Refused, type Trouble } from "./trouble.js";
+import { canBeCollected, explain, Refused, type Trouble } from "./trouble.js";
 
 /** Presses that follow each other so closely are one. Taps and keys have no count, as clicks do. */
 const DOUBLE_PRESS_MS = 500;
 /** A page that was reloaded has let go of its answer by then. */
 const HANDOVER_MS = 3000;
-/** After so long with no text, the user hears that the page is still waiting. The wallet waits for up to ten minutes. */
+/** After so long with no text, the user hears that the page is still waiting. */
 const SILENCE_MS = 8000;
 const SILENCE = "Nothing is arriving. The model may be slow, or the connection down. This page keeps trying, and the answer goes on if it can.";
+const OUT_OF_REACH = "The provider cannot be reached just now. This page keeps trying, and you pay for this answer only once.";
+const CUT_SHORT = "a reload cut this answer short.";
 const TRY_AGAIN_MS = 3000;
+/** A lost answer is asked for again within this time, at random. Answers that came back together would be linked. */
+const COLLECT_MS = 8000;
+/** The wallet remembers a call for ten minutes once its page has gone, and a lost answer for a day. Later, asking would pay again. */
+const [ORPHAN_MS, LOST_MS] = [9 * 60_000, 23 * 3_600_000];
 const REFUND_TRIES = 40;
 
 interface Turn extends Message {
@@ -24,6 +30,9 @@ interface Turn extends Message {
   /** With which a running answer is fetched again after a reload. */
   bookmark?: string | undefined;
   wasResumed?: boolean;
+  order?: Order;
+  /** The wallet has given it up for now, and the same order collects it. */
+  isLost?: boolean;
   /** It was stopped or lost before its reply began, so no receipt will come. */
   mayHaveCost?: boolean;
   /** Nano-dollars. */
@@ -162,11 +171,8 @@ export class Chat {
   async #send(): Promise<void> {
     const content = this.#prompt.value.trim();
     if (!content) return;
-    // A question that got no answer is left out, since some models need the roles to alternate.
-    const answered = this.#turns.filter((turn, at) => (turn.role === "user" ? this.#turns[at + 1] : turn)?.content);
-    const [question, answer]: [Turn, Turn] = [{ role: "user", content }, { role: "assistant", content: "", isRunning: true, askedAt: Date.now() }];
-    const messages = [...answered, question].map((turn) => ({ role: turn.role, content: turn.content }));
-    this.#turns.push(question, answer);
+    const answer: Turn = { role: "assistant", content: "", isRunning: true, askedAt: Date.now() };
+    this.#turns.push({ role: "user", content }, answer);
     this.#lastChat = [];
     this.#prompt.value = "";
     await this.#follow(answer, async (signal) => {
@@ -174,19 +180,26 @@ export class Chat {
       const model = this.#model();
       if (!model) throw new Error(this.#lackOfAModel());
       this.#remember("model", model.name);
-      return ask(this.#wallet, model, messages, Number(this.#length.value), signal);
+      answer.order = { model: model.name, tokens: Number(this.#length.value), key: crypto.randomUUID() };
+      this.#save();
+      return this.#ask(answer, signal);
     });
-    if (!answer.content) this.#prompt.value ||= content;
+  }
+
+  #ask(answer: Turn, signal: AbortSignal): Promise<Response> {
+    const { order, askedAt = 0, isLost } = answer;
+    if (!order || Date.now() - askedAt > (isLost ? LOST_MS : ORPHAN_MS)) throw new Error(isLost ? "the provider was away for too long." : CUT_SHORT);
+    const before = this.#turns.slice(0, this.#turns.indexOf(answer));
+    // A question that got no answer is left out, since some models need the roles to alternate.
+    const answered = before.filter((turn, at) => (turn.role === "user" ? (before[at + 1] ?? turn) : turn).content);
+    return ask(this.#wallet, order, answered.map(({ role, content }) => ({ role, content })), signal);
   }
 
   #resume(answer: Turn): Promise<void> {
     answer.wasResumed = true;
     return this.#follow(answer, async (signal) => {
-      const reply = answer.bookmark && (await this.#wallet.resume(answer.bookmark, { signal }).catch(() => undefined));
-      if (!reply) throw new Error("a reload cut this answer short.");
-      // It comes again from its first byte.
-      answer.content = "";
-      return reply;
+      if (answer.isLost || !answer.bookmark) return this.#ask(answer, signal);
+      return this.#wallet.resume(answer.bookmark, { signal }).catch(() => Promise.reject(new Error(CUT_SHORT)));
     });
   }
 
@@ -197,16 +210,16 @@ export class Chat {
     let reply: Response | undefined;
     let free: (() => void) | undefined;
     let timer: ReturnType<typeof setTimeout> | undefined;
+    const say = (text: string): void => this.#keepingTheEndInView(() => (byId("silence").textContent = text));
     const awaitMore = (): void => {
       clearTimeout(timer);
       byId("silence").textContent = "";
-      if (answer.isRunning) timer = setTimeout(() => this.#keepingTheEndInView(() => (byId("silence").textContent = SILENCE)), SILENCE_MS);
+      if (answer.isRunning) timer = setTimeout(say, SILENCE_MS, SILENCE);
     };
-    awaitMore();
-    try {
-      free = await claim(answer);
-      reply = await begin(signal);
-      answer.bookmark = this.#wallet.bookmark(reply);
+    const read = async (begun: Promise<Response>): Promise<void> => {
+      reply = await begun;
+      // It comes from its first byte.
+      if (reply.ok) [answer.content, answer.bookmark] = ["", this.#wallet.bookmark(reply)];
       this.#draw();
       answer.problem = await readAnswer(reply, (piece) => {
         awaitMore();
@@ -215,6 +228,22 @@ export class Chat {
         answer.content += piece;
         this.#keepingTheEndInView(() => this.#list.querySelector("[aria-busy] .text")?.append(text));
       });
+    };
+    const collect = async (error: unknown): Promise<boolean> => {
+      if (signal.aborted || (!canBeCollected(error) && !(answer.isLost && explain(error).passes))) throw error;
+      [answer.isLost, reply] = [true, undefined];
+      this.#save();
+      clearTimeout(timer);
+      say(OUT_OF_REACH);
+      await Promise.race([pause(COLLECT_MS * Math.random()), new Promise((stop) => signal.addEventListener("abort", stop, { once: true }))]);
+      signal.throwIfAborted();
+      return false;
+    };
+    awaitMore();
+    try {
+      free = await claim(answer);
+      let begun = begin(signal);
+      while (!(await read(begun).then(() => true, collect))) begun = this.#ask(answer, signal);
     } catch (error) {
       answer.code = error instanceof Refused ? error.code : undefined;
       if (signal.aborted) answer.problem = "Stopped.";
@@ -224,6 +253,7 @@ export class Chat {
     free?.();
     [answer.isRunning, this.#running] = [false, undefined];
     awaitMore();
+    if (!answer.content) this.#prompt.value ||= this.#turns[this.#turns.indexOf(answer) - 1]?.content ?? "";
     this.#draw();
     if (answer.code === "price_rise") this.#questions.set(answer, await askAboutPrices(this.#wallet, () => this.#afterConsent(answer)));
     // A call that was refused unpaid has no receipt.

@@ -7,8 +7,8 @@ import { dollars, Wallet } from "./quietmeter/browser.js";
 import type { Site } from "./site.js";
 import { listWords } from "./words.js";
 
-/** About what closing one purse costs, with its page. */
-const GATHER_FEES = 25;
+/** Closing a purse costs a little over three base fees for each of its lanes, up to 256. Only the closing shows how many it has. */
+const GATHER_FEES = { least: 25, most: 1000 };
 
 export async function showSettings(wallet: Wallet, site: Site, funds: Funds): Promise<void> {
   const [words, paper, toggle] = [byId("kept-words"), byId("kept-paper"), byId("show-words")];
@@ -35,7 +35,8 @@ export async function showSettings(wallet: Wallet, site: Site, funds: Funds): Pr
 }
 
 async function drawFee(wallet: Wallet): Promise<void> {
-  byId("gather-fee").textContent = `about ${dollars(GATHER_FEES * (await wallet.baseFee()))} in fees`;
+  const fee = await wallet.baseFee();
+  byId("gather-fee").textContent = `between ${dollars(GATHER_FEES.least * fee)} and ${dollars(GATHER_FEES.most * fee)} in fees`;
 }
 
 async function drawRelays(wallet: Wallet): Promise<void> {

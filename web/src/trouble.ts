@@ -38,7 +38,7 @@ const PASSING = new Map([
   ),
 ]);
 const LASTING = new Map([
-  ["answer_lost", "The connection broke, and the rest of this answer was lost. Sending it again pays again."],
+  ["answer_lost", "The rest of this answer is lost. You can ask again, as a new question."],
   ["backend_failed", "The provider's model failed to answer. Try again."],
   ["insufficient_funds", "Your balance does not cover an answer of this length."],
   ["too_large", "This conversation is too long to send. Start a new chat."],
@@ -48,6 +48,11 @@ const LASTING = new Map([
 export function sentence(error: unknown): string {
   const text = error instanceof Error ? error.message : String(error);
   return text.charAt(0).toUpperCase() + text.slice(1);
+}
+
+/** Whether the same request will get the answer that this error has lost, at no further charge. */
+export function canBeCollected(error: unknown): boolean {
+  return (Object(error) as { code?: string }).code === "answer_lost" && sentence(error).includes("will collect its answer");
 }
 
 export function explain(error: unknown): Trouble {

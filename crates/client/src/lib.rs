@@ -16,6 +16,7 @@ pub mod platform;
 pub mod pursuit;
 pub mod read_ahead;
 pub mod reply;
+pub mod trail;
 
 pub use quietmeter_client_core::error::{Error, Result};
 pub use quietmeter_client_core::{address, resume};

@@ -17,7 +17,7 @@ use hyper::body::Frame;
 use parking_lot::Mutex;
 use quietmeter_client_core::Millis;
 use quietmeter_client_core::resume::{
-    Action, Ask, Fate, Kind, PUT_OFF, Resumption, SILENT, Try, Turn, Word,
+    Action, Ask, Fate, Kind, Resumption, SILENT, Try, Turn, Whereabouts, Word,
 };
 use quietmeter_protocol::api::{
     ANSWER_HEADER, AWAIT_PATH, Code, GATEWAY_HEADER, RESUME_HEADER, RESUME_PATH, STOP_PATH,
@@ -37,9 +37,7 @@ use crate::net::way::Hop;
 use crate::net::{Body, Piece};
 use crate::platform::{Instant, now, sleep, timeout};
 use crate::reply::Reply;
-
-/// The turns that one process may use on an answer, before those of the next (A3).
-pub const TURNS: u32 = 1 << 16;
+use crate::trail::Trail;
 
 /// What all the calls of a wallet share.
 #[derive(Clone)]
@@ -63,12 +61,6 @@ pub trait Payment: Send + Sync {
     fn settled(&self, ticket: RefundTicket) -> BoxFuture<'_, ()>;
 }
 
-/// Where a call leaves what its repeat needs to collect the answer (U8).
-pub trait Cloakroom: Send + Sync {
-    /// Says whether it is saved.
-    fn keep(&self, left: Resume) -> BoxFuture<'_, bool>;
-}
-
 /// One call, for as long as its app wants the answer. Dropping it before the answer's end stops the call.
 pub struct Pursuit {
     call: Arc<Call>,
@@ -90,8 +82,6 @@ struct Call {
     hedges: Mutex<(u32, Option<Hop>)>,
     grace: Grace,
     debt: Debt,
-    /// If its repeat could collect its answer.
-    check: Option<Box<dyn Cloakroom>>,
     _counted: TaskTrackerToken,
 }
 
@@ -117,52 +107,42 @@ impl Debt {
 
 impl Pursuit {
     /// For a spend, which `is_a_call` if it runs a backend.
-    pub fn paid(
-        client: &Client,
-        payment: impl Payment + 'static,
-        is_a_call: bool,
-        check: Option<Box<dyn Cloakroom>>,
-    ) -> Self {
+    pub fn paid(client: &Client, payment: impl Payment + 'static, is_a_call: bool) -> Self {
         is_a_call.then(|| client.gateways.note_a_call());
         let kind = if is_a_call { Kind::Paid } else { Kind::BuiltIn };
-        Self::new(
-            client,
-            kind,
-            payment.sought().0.nullifier.sector(),
-            Some(Box::new(payment)),
-            check,
-        )
+        Self::new(client, kind, payment.sought().0.nullifier.sector(), Some(Box::new(payment)))
     }
 
     pub fn free(client: &Client, sector: Sector) -> Self {
-        Self::new(client, Kind::Free, sector, None, None)
+        Self::new(client, Kind::Free, sector, None)
     }
 
-    /// The answer that an earlier process has `left`. Whoever has that one's lane collects the refund.
-    pub async fn inherit(
-        client: &Client,
+    /// Says that a repeat could collect its answer, so that it need not wait a long outage out (U8).
+    pub fn trail(&self) -> Trail {
+        self.call.tell(|it, _| it.allow_putting_off());
+        Trail(self.call.machine.clone())
+    }
+
+    /// For a free pursuit: the answer that an earlier try has `left`. Whoever has that one's lane collects the refund.
+    pub fn inherit(
+        mut self,
         left: Resume,
-        check: Option<Box<dyn Cloakroom>>,
-    ) -> Result<Reply, &'static str> {
-        let mut pursuit = Self::new(client, Kind::Free, any_sector(), None, check);
-        pursuit.call.tell(|it, now| it.inherit(left, now));
-        *pursuit.call.hop.lock() = client.gateways.shuffled().into_iter().flatten().next();
-        loop {
-            if let Got::Answer(reply) = pursuit.tries.get_mut().next().await? {
-                return Ok(pursuit.follow(Reply::begun(*reply)));
+    ) -> impl Future<Output = Result<Reply, (&'static str, Whereabouts)>> {
+        self.call.tell(|it, now| it.inherit(left, now));
+        *self.call.hop.lock() = self.call.client.gateways.shuffled().into_iter().flatten().next();
+        async move {
+            loop {
+                match self.tries.get_mut().next().await {
+                    Ok(Got::Answer(reply)) => return Ok(self.follow(Reply::begun(*reply))),
+                    Ok(Got::Ticket(_)) => {}
+                    Err(cause) => return Err((cause, self.call.machine.borrow().whereabouts())),
+                }
             }
         }
     }
 
-    fn new(
-        client: &Client,
-        kind: Kind,
-        sector: Sector,
-        payment: Option<Box<dyn Payment>>,
-        check: Option<Box<dyn Cloakroom>>,
-    ) -> Self {
-        let mut machine = Resumption::new(kind, StdRng::from_rng(&mut rand::rng()), now());
-        check.is_some().then(|| machine.allow_putting_off());
+    fn new(client: &Client, kind: Kind, sector: Sector, payment: Option<Box<dyn Payment>>) -> Self {
+        let machine = Resumption::new(kind, StdRng::from_rng(&mut rand::rng()), now());
         let call = Arc::new(Call {
             client: client.clone(),
             kind,
@@ -174,7 +154,6 @@ impl Pursuit {
             hedges: Mutex::default(),
             grace: Grace::default(),
             debt: Debt::default(),
-            check,
             _counted: client.pursuits.token(),
         });
         Self { tries: Tries::new(&call).into(), call }
@@ -629,14 +608,6 @@ impl Call {
         })
     }
 
-    async fn put_off(self: Arc<Self>, left: Resume) -> Option<Got> {
-        // Tries go on while it is saved.
-        let left = Resume { turn: left.turn.checked_add(TURNS)?, ..left };
-        self.check.as_ref()?.keep(left).await.then_some(())?;
-        self.tell(|it, _| it.put_off());
-        Some(Got::PutOff)
-    }
-
     async fn look_up(self: Arc<Self>) -> Option<Got> {
         let ((sought, epoch), suspect) = (self.payment.as_ref()?.sought(), self.hop.lock().clone());
         let gateways = &self.client.gateways;
@@ -756,9 +727,24 @@ impl Call {
     async fn watch_pongs(&self, line: &Line, turn: Turn) -> Infallible {
         loop {
             if !self.machine.borrow().is_mute(turn) {
-                line.pulse.lost(line.hop.hedge).await;
+                match line.pulse.has_pings() || line.hop.relay.is_none() {
+                    true => line.pulse.lost(line.hop.hedge).await,
+                    false => Box::pin(self.until_probes_fail(&line.hop)).await,
+                }
             }
             self.while_mute(line, turn).await;
+        }
+    }
+
+    /// `fetch` has no pings, so a new request to the relay stands for one. That is made only once tries go unanswered.
+    async fn until_probes_fail(&self, relay: &Hop) {
+        loop {
+            self.until(Resumption::is_unheard).await;
+            let probe = timeout(limits::DEAD_TIME, self.client.gateways.probe(relay)).await;
+            if probe.is_err() && self.machine.borrow().is_unheard() {
+                return;
+            }
+            sleep(limits::SILENCE).await;
         }
     }
 
@@ -805,8 +791,6 @@ impl Call {
 enum Got {
     Answer(Box<Response<Body>>),
     Ticket(Box<RefundTicket>),
-    /// [`Tries::next`] gives this as an error.
-    PutOff,
 }
 
 /// The requests about a call that are under way, beside its offers and its link.
@@ -837,17 +821,14 @@ impl Tries {
                 open.push(match action {
                     Action::Send(attempt) => call.clone().make(attempt).boxed(),
                     Action::LookUp => call.clone().look_up().boxed(),
-                    Action::PutOff(left) => call.clone().put_off(left).boxed(),
                     Action::GiveUp(cause) => return Err(cause),
                 });
             }
             let pause = news.borrow_and_update().pause();
             tokio::select! {
                 biased;
-                Some(got) = open.next() => match got {
-                    Some(Got::PutOff) => return Err(PUT_OFF),
-                    Some(got) => return Ok(got),
-                    None => {}
+                Some(got) = open.next() => if let Some(got) = got {
+                    return Ok(got);
                 },
                 _ = news.changed() => {}
                 () = sleep(pause) => {}

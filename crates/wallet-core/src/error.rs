@@ -203,6 +203,8 @@ pub enum Error {
         "the spend is not settled yet. Its refund is safe, and `quietmeter wallet balance` collects it"
     )]
     Unsettled,
+    #[error("the call may have run, but its answer is out of reach. {HOW_TO_COLLECT}")]
+    Uncollected,
     #[error(
         "the call may yet run, once, since its spend has left and could not be taken back: {0}. \
          `quietmeter wallet cancel` tries that again"
@@ -339,6 +341,10 @@ impl std::fmt::Display for Shortfall {
         write!(f, ". {HOW_TO_PAY_IN}{}", cheaper(is_mostly_output))
     }
 }
+
+/// What ends the message of each error after which a repeat collects the answer (U8).
+pub const HOW_TO_COLLECT: &str = "Send the same request again within a day. That will collect its \
+    answer, at no further charge";
 
 /// The command cannot open the storage of a wallet in WebAssembly, so that one names none.
 pub const HOW_TO_PAY_IN: &str = if cfg!(target_family = "wasm") {

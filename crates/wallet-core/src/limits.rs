@@ -30,8 +30,12 @@ pub const DOUBT_MEMORY: Duration = Duration::from_secs(600);
 pub const REFUSED_CALLS: usize = CONNECTIONS;
 /// Spends for one call that may be cut off, and paid again.
 pub const SPENDS_PER_CALL: usize = 4;
-/// For how long a repeat collects it, which is as long as a gateway parks it.
+/// For how long a repeat collects a lost answer, which is as long as a gateway parks it.
 pub const COLLECTING_TIME: Duration = Duration::from_hours(24);
+/// Lost answers that await their repeats. It is no less than a proxy's connections, so that one outage fits.
+pub const LOST_CALLS: usize = 12_000;
+/// For how long repeats may find a lost answer out of reach, before it is given up.
+pub const VAIN_REPEATS_TIME: Duration = Duration::from_secs(600);
 
 /// A wallet can go back on the roots that it saw this long before its newest, and on none twice as old.
 pub const FALLBACK_TIME: Duration = Duration::from_secs(15);

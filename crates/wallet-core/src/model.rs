@@ -58,6 +58,13 @@ impl Store {
         self.records.iter().filter(|(_, it)| it.1.is_none()).map(|(ticket, _)| *ticket).collect()
     }
 
+    /// What it has charged for each call, by its digest, and for each cancel.
+    pub fn charges(&self) -> impl Iterator<Item = (Option<Element>, u64)> {
+        self.records
+            .values()
+            .filter_map(|(message, charge)| Some((message.digest, (*charge)?.nanos())))
+    }
+
     pub fn runs_of(&self, digest: Element) -> usize {
         self.runs.iter().filter(|run| **run == digest).count()
     }
@@ -109,7 +116,12 @@ pub struct World {
     /// Every spend that has left the wallet.
     pub network: Vec<Message>,
     tasks: Vec<Task>,
-    pub paid: usize,
+    /// The digest of each call that has had its answer.
+    pub paid: Vec<Element>,
+    /// The charges in the refund tickets that the wallet has collected.
+    pub spent: u64,
+    /// The calls of which a relay has said, unproved, that it had not passed them on.
+    pub met_hearsay: Vec<Element>,
     /// Gateways refuse many spends, and replies are lost. The relay still has each in `network`.
     pub has_hostile_relay: bool,
     /// What the app was told of each call that got no answer.
@@ -134,6 +146,8 @@ impl World {
             network,
             tasks,
             paid,
+            spent: 0,
+            met_hearsay: Vec::new(),
             has_hostile_relay,
             verdicts,
             once,
@@ -188,6 +202,7 @@ impl World {
     fn collect(&mut self, ticket: TicketId) -> Option<(Message, Money)> {
         let (winner, charge) = self.store.settled(ticket)?;
         *self.tickets.iter_mut().find(|it| **it == ticket).unwrap() = ticket.next().unwrap();
+        self.spent += charge.nanos();
         self.once.handle(self.now, Input::Decided(ticket, Some((winner.salt, charge))));
         Some((winner, charge))
     }
@@ -220,6 +235,7 @@ impl World {
                 self.store.unheard.push(ticket);
             }
             delivery.heard(Heard::Hearsay, self.now);
+            self.met_hearsay.extend(message.digest);
             // Unless that ends its delivery, it is offered again.
             let is_rushed = match self.rng.random_range(0..3) {
                 0 => return Some(Phase::Sent(message, delivery)),
@@ -248,7 +264,7 @@ impl World {
         };
         let is_heard = !delivery.is_unanswered() && !delivery.met_hearsay();
         if winner.salt == message.salt && is_heard && message.digest.is_some() {
-            self.paid += 1;
+            self.paid.extend(message.digest);
             return None;
         }
         let is_own = winner.digest.map(Goal::Pay) == Some(task.goal);
@@ -274,14 +290,9 @@ impl World {
             Move::Close => Some(Phase::Proving(ticket, None)),
             Move::Report(verdict) => {
                 if verdict == Verdict::Refused {
-                    let asker = Asker {
-                        likeness: digest,
-                        step: None,
-                        digest,
-                        visit: None,
-                        inherits: false,
-                    };
-                    self.once.handle(self.now, Input::Refused(asker, call.refused()));
+                    let refused =
+                        Input::Refused(Asker::of(digest, None), call.refused(), Vec::new());
+                    self.once.handle(self.now, refused);
                     self.refused = Some(call.refused());
                 }
                 self.verdicts.push((digest, verdict));

@@ -44,9 +44,10 @@ use crate::notes::device::Slot;
 use crate::notes::goals;
 use crate::notes::trees::Trees;
 use crate::pay::answer::Answer;
+use crate::pay::collect::{collect_or_pay, earlier_answer};
 use crate::pay::once::{Caller, Guest};
 use crate::pay::tabs::Cap;
-use crate::pay::{background, bookmark, call, caps, free, money};
+use crate::pay::{background, call, caps, free, money};
 use crate::platform::{sleep, timeout};
 use crate::prices::Prices;
 use crate::setup::Origin;
@@ -321,20 +322,47 @@ impl Wallet {
         guest: Option<&Guest>,
     ) -> Result<Answer> {
         let prices = call::get_ready(self).await?;
-        let mut request = request.with_plain_headers();
+        let (asked, mut request) = (request, request.with_plain_headers());
         let is_head = request.method == Method::HEAD;
         if is_head {
             request.method = Method::GET;
         }
+        let (options, note) = (&self.home.options, |note| self.home.mention(note));
+        let caller = |request: &request::Request, kind| {
+            let id = &self.home.identity.id;
+            let own = || asked.likeness((&prices, kind), id, options, self.caller_name());
+            let likeness = guest.map_or_else(own, |it| it.likeness);
+            Caller { guest: guest.cloned(), likeness, digest: request.digest(id) }
+        };
+        let way = self.home.gateways.way()?;
+        let safe_headers = |answer: &Answer, method: &Method, listed: &[String]| {
+            let (gateways, keeps_length) = (&way.route.gateways, answer.is_free());
+            let filter = ReplyFilter {
+                listed,
+                table: &prices,
+                method,
+                status: answer.status,
+                options,
+                gateways,
+                keeps_length,
+            };
+            filter.apply(&answer.headers, note)
+        };
         let quote = match request.quote(&prices) {
             Ok(quote) => quote,
-            Err(cause) => return free::refuse_unpriced(self, cause).await,
+            // It may have been sold when its answer was lost.
+            Err(cause) => {
+                let Some(mut answer) = earlier_answer(self, &caller(&request, Kind::Free)).await?
+                else {
+                    return free::refuse_unpriced(self, cause).await;
+                };
+                answer.headers = safe_headers(&answer, &request.method, &[]);
+                return Ok(answer);
+            }
         };
         let quietmeter_meter::Quote { kind, price, .. } = quote;
-        let (options, note) = (&self.home.options, |note| self.home.mention(note));
         let request = self.prices.consent.without_handed(&prices, request).await;
-        let (request, way) =
-            (request.anonymous(&prices, kind, options, note)?, self.home.gateways.way()?);
+        let request = request.anonymous(&prices, kind, options, note)?;
         let is_disguised = kind == Kind::Paid(Api::JsonRpc);
         let request = if is_disguised { request } else { request.unmarked(&self.rpc_calls) };
         match kind {
@@ -342,18 +370,14 @@ impl Wallet {
             Kind::Free => _ = self.prices.consent.accept_as_free(&prices, &request, &quote).await,
             _ => self.warnings.about_the_crowd(&self.home).await?,
         }
-        let caller = |request: &request::Request| Caller {
-            guest: guest.cloned(),
-            digest: request.digest(&self.home.identity.id),
-        };
         let mut answer = match kind {
             Kind::Free if is_head => free::call(self, &request).await?.without_body(),
             Kind::Free => free::call(self, &request).await?,
             _ if is_head => return Err(Error::Input("HEAD is only for free routes".into())),
             Kind::Paid(Api::JsonRpc) if let Some(calls) = &quote.calls => {
-                let caller = caller(&request.renumbered()?);
+                let caller = caller(&request.renumbered()?, kind);
                 let (request, ids) = request.disguised(&self.rpc_calls, calls)?;
-                let paid = call::pay(self, &request, kind, &caller, None);
+                let paid = collect_or_pay(self, &request, &quote, &caller);
                 let answer = match calls.only_unblocks() {
                     true => Box::pin(free::unblock(self, &request, paid)).await?,
                     false => paid.await?,
@@ -362,13 +386,8 @@ impl Wallet {
             }
             _ => {
                 let (salted, listener) = self.salted(&request, &prices).await?;
-                let caller = caller(&request);
-                // A session's messages cannot be given twice.
-                let paid = match quote.session {
-                    Some(_) => Box::pin(call::pay(self, &salted, kind, &caller, None)).await,
-                    None => Box::pin(bookmark::collect_or_pay(self, &salted, kind, &caller)).await,
-                };
-                match paid {
+                let caller = caller(&request, kind);
+                match collect_or_pay(self, &salted, &quote, &caller).await {
                     // The prices have just changed, and no spend is left of this call.
                     Err(Error::FreeRoute) => free::call(self, &request).await?,
                     paid => paid?.heard_by(listener),
@@ -376,16 +395,7 @@ impl Wallet {
             }
         };
         answer.status = request.safe_status(kind, answer.status);
-        let filter = ReplyFilter {
-            listed: &quote.reply_headers,
-            table: &prices,
-            method: &request.method,
-            status: answer.status,
-            options,
-            gateways: &way.route.gateways,
-            keeps_length: answer.is_free(),
-        };
-        answer.headers = filter.apply(&answer.headers, note);
+        answer.headers = safe_headers(&answer, &request.method, &quote.reply_headers);
         self.prices.consent.hand_over(&prices, &quote.reply_headers, &mut answer.headers).await;
         self.prices.consent.sent_on.note(&request, answer.status, &answer.headers, price);
         Ok(answer)

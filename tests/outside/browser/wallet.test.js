@@ -169,21 +169,33 @@ test("two tabs pay at once", patience, async () => {
   await other.close();
 });
 
+async function calls() {
+  await press(page, "History");
+  const balance = await page.locator("#balance").textContent();
+  await page.locator("#entries tr").first().getByText(balance, { exact: true }).waitFor();
+  const count = await page.locator("#entries tr", { hasText: "Answer from" }).count();
+  await press(page, "Chat");
+  return count;
+}
+
 test("an answer goes on after a reload, and is paid for once", patience, async () => {
-  const calls = async () => {
-    await press(page, "History");
-    const balance = await page.locator("#balance").textContent();
-    await page.locator("#entries tr").first().getByText(balance, { exact: true }).waitFor();
-    const count = await page.locator("#entries tr", { hasText: "Answer from" }).count();
-    await press(page, "Chat");
-    return count;
-  };
   const before = await calls();
   const answer = await send(page, "[sim tokens=100 pace=100ms]");
   await answer.getByText(/\w/).first().waitFor();
   await page.reload();
   await answer.locator(".cost").waitFor();
   assert.equal((await answer.locator(".text").textContent()).split(" ").length, 100);
+  await assertExactBooks(page);
+  assert.equal(await calls(), before + 1);
+});
+
+test("so it does if the reload comes before its first word", patience, async () => {
+  const before = await calls();
+  const answer = await send(page, "[sim tokens=20 delay=8s]");
+  await until(() => JSON.parse(run("audit", ...cluster, "--json")).open_claims > 0);
+  await page.reload();
+  assert.ok((await costOf(answer)) > 0);
+  assert.equal((await answer.locator(".text").textContent()).split(" ").length, 20);
   await assertExactBooks(page);
   assert.equal(await calls(), before + 1);
 });

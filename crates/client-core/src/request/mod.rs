@@ -4,6 +4,7 @@ mod canonical;
 pub mod conversations;
 pub mod form;
 mod ids;
+mod likeness;
 mod marks;
 mod mcp;
 mod query;
@@ -34,6 +35,7 @@ use quietmeter_protocol::{
     DeploymentId, Element, FORWARDED_HEADERS, Spend, quoted, request_digest_with,
 };
 
+pub use self::likeness::Likeness;
 use self::query::Keys;
 pub use self::replies::ReplyFilter;
 use self::rpc::Ids;
@@ -135,30 +137,6 @@ impl Request {
         match self.digest.get_or_init(|| (*deployment, hash())) {
             (made_for, digest) if made_for == deployment => *digest,
             _ => hash(),
-        }
-    }
-
-    /// The same for each of a client's tries, though it may write a form with a new boundary each time,
-    /// or give its JSON-RPC calls new ids. A download that is resumed differs in its `Range`.
-    pub fn likeness(&self, table: &PriceTable, kind: Kind, deployment: &DeploymentId) -> Element {
-        let mut request = self.with_listed_headers(table);
-        // A client that begins a session again repeats all its opening words, which buy nothing.
-        if self.is_for_mcp(table) && self.quote(table).is_ok_and(|it| it.price == table.base_fee())
-        {
-            return self.with_body(JSON, rand::random::<[u8; 16]>().to_vec()).digest(deployment);
-        }
-        request.listed.retain(|(name, it)| !headers::tags_a_request(name.as_str(), it.as_bytes()));
-        if (kind == Kind::Paid(Api::JsonRpc) || self.mentions_json_rpc())
-            && let Ok(renumbered) = request.renumbered()
-        {
-            return renumbered.digest(deployment);
-        }
-        match Form::is_one(&self.body).then(|| Form::parse(&self.body)) {
-            Some(Ok(Form { parts, .. })) => {
-                let (content_type, body) = form::respelled(parts);
-                request.with_body(content_type, body).digest(deployment)
-            }
-            _ => request.digest(deployment),
         }
     }
 
@@ -649,7 +627,7 @@ mod tests {
             let given = given.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
             let request =
                 Request::new(Method::POST, "/x", &HeaderMap::from_iter(given), body.into());
-            request.unwrap().likeness(&table, Kind::Free, &id)
+            request.unwrap().likeness((&table, Kind::Free), &id, &Options::default(), "").own
         };
         let first = likeness("one", "text", "");
         assert_eq!(first, likeness("two", "text", ""));

@@ -35,6 +35,13 @@ impl Keys {
         self.0.iter().any(|key| text.contains(key))
     }
 
+    /// `target` without the parameters that have one of them.
+    pub fn taken_out_of(&self, target: &str) -> String {
+        let Some((path, query)) = target.split_once('?') else { return target.into() };
+        let kept = Vec::from_iter(query.split('&').filter(|pair| !self.are_in(pair)));
+        format!("{path}?{}", kept.join("&"))
+    }
+
     /// Refuses a key that cannot be taken out. One inside a longer text is a part of that text.
     pub fn check(&self, path: &str, body: &[u8]) -> Result<()> {
         let is_a_value =

@@ -25,6 +25,9 @@ use crate::limits;
 /// Numbers the requests about one call, from 1.
 pub type Turn = u32;
 
+/// The turns that one try may use on an answer, before those of the next (A3).
+pub const TURNS: Turn = 1 << 16;
+
 /// It is never the highest, so it takes nothing, and only has the owner keep the answer.
 const TOUCH: Turn = 0;
 
@@ -33,7 +36,7 @@ const REFUNDED: &str = "its gateway has failed, and the call was refunded";
 const NOT_TAKEN: &str = "it did not act on the spend";
 const KEEPS_BREAKING: &str = "each connection breaks before it brings any of the answer";
 pub const SILENT: &str = "its gateway has stopped answering";
-pub const PUT_OFF: &str = "no gateway can be reached. Send the same request again to collect its answer, at no further charge";
+pub const PUT_OFF: &str = "no gateway can be reached";
 
 /// Who can be asked about a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,9 +75,6 @@ pub enum Action {
     Send(Try),
     /// Ask the store about the spend.
     LookUp,
-    /// Save this for the call's repeat, and then say that it is [put off](Resumption::put_off). If that fails, the
-    /// wait goes on.
-    PutOff(Resume),
     /// For this cause. The links that were in doubt are closed.
     GiveUp(&'static str),
 }
@@ -90,6 +90,18 @@ pub enum Word {
     Missing,
     /// Nobody was asked, as far as anyone says.
     Nothing,
+}
+
+/// What is known of an answer that has not come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Whereabouts {
+    /// No gateway was heard.
+    Unheard,
+    /// One that may have it did not reply.
+    OutOfReach,
+    /// Every gateway has said that it lacks the call, as they do of one that has yet to arrive.
+    Nowhere,
+    Gone,
 }
 
 /// What the store knows of the spend.
@@ -192,6 +204,8 @@ pub struct Resumption {
     is_gone: bool,
     /// The last gateway that looked for the owner had no link to one that may be it.
     is_out_of_reach: bool,
+    /// It had, and all have said that they lack the call.
+    is_nowhere: bool,
     /// The refund ticket has come before the answer's end.
     was_paid_first: bool,
     /// Other calls pay for what it brings, and some of that may have yet to come.
@@ -202,6 +216,10 @@ pub struct Resumption {
     has_waited: bool,
     /// Its repeat could collect the answer.
     may_put_off: bool,
+    /// It is such a repeat, and the answer has not begun.
+    is_collecting: bool,
+    /// No gateway could be heard when it was stopped, or for a whole round of stops.
+    is_unheard: bool,
     stage: Stage,
 }
 
@@ -250,21 +268,26 @@ impl Resumption {
             is_looking_up: false,
             is_gone: kind == Kind::BuiltIn,
             is_out_of_reach: false,
+            is_nowhere: false,
             was_paid_first: false,
             is_owed: false,
             is_inherited: false,
             has_waited: false,
             may_put_off: false,
+            is_collecting: false,
+            is_unheard: false,
             stage: Stage::Wanted,
         }
     }
 
     /// In place of an offer: asks for all of an answer that an earlier process had begun to read. That process must
-    /// have used no turn above the one in `left`.
+    /// have used no turn above the one in `left`. If [a later one can ask too](Self::allow_putting_off), no stop is sent
+    /// before the answer has begun or is known to be gone.
     pub fn inherit(&mut self, left: Resume, now: Millis) {
         self.clock.read(now);
         (self.token, self.turn, self.owner) = (left.token, left.turn, left.gateway);
         (self.read, self.is_inherited) = (Some((left.turn, 0)), true);
+        self.is_collecting = self.may_put_off;
         self.search_in(Duration::ZERO);
     }
 
@@ -273,7 +296,7 @@ impl Resumption {
         self.may_put_off = true;
     }
 
-    /// Follows an [`Action::PutOff`] that has been saved.
+    /// Leaves the answer to the call's repeat. Nothing more is sent, and above all no stop.
     pub fn put_off(&mut self) {
         self.end();
         self.stage = Stage::PutOff;
@@ -343,7 +366,8 @@ impl Resumption {
         let is_running = self.owner.is_some() || self.read.is_some();
         if self.links.remove(&turn).is_some() && is_running && !self.has(Health::Open) {
             let delay = self.spread() + self.backoff(self.breaks);
-            self.breaks += 1;
+            // A try that takes the answer breaks the old link, and that may be heard before its head.
+            self.breaks += u32::from(self.awaited.is_none_or(|(newest, _)| newest <= turn));
             self.search_in(delay);
         }
     }
@@ -387,7 +411,7 @@ impl Resumption {
         }
         assert!(asked.offset <= self.offset, "no request skips a byte");
         (self.read, self.stage) = (Some((asked.turn, asked.offset)), Stage::Wanted);
-        self.links = [(asked.turn, Health::Open)].into();
+        (self.links, self.is_collecting) = ([(asked.turn, Health::Open)].into(), false);
         (self.vain_links, self.moved_at) = (self.vain_links + 1, self.clock.own);
         self.confirmed(owner);
         self.rest();
@@ -463,7 +487,7 @@ impl Resumption {
 
     /// Comes with a [`Word::Missing`]: whether its gateway is cut off from one that may be the owner.
     pub fn set_out_of_reach(&mut self, is_so: bool) {
-        self.is_out_of_reach = is_so;
+        (self.is_out_of_reach, self.is_nowhere) = (is_so, !is_so);
     }
 
     /// The outcome of an [`Action::LookUp`].
@@ -497,7 +521,8 @@ impl Resumption {
 
     /// Nothing is left to resume or to stop.
     pub fn end(&mut self) {
-        (self.stage, self.search) = (Stage::Over, None);
+        self.stage = if self.is_put_off() { Stage::PutOff } else { Stage::Over };
+        self.search = None;
         self.links.clear();
     }
 
@@ -506,8 +531,11 @@ impl Resumption {
     /// If they are given up because no gateway was heard, this can be called again.
     pub fn stop(&mut self, now: Millis) -> bool {
         self.clock.read(now);
+        self.is_unheard = self.is_unheard();
         if self.kind == Kind::BuiltIn || self.turn == TOUCH {
             self.end();
+        } else if self.is_collecting && !self.is_gone {
+            self.put_off();
         }
         if !self.is_over() {
             self.end();
@@ -520,6 +548,41 @@ impl Resumption {
 
     pub fn is_put_off(&self) -> bool {
         self.stage == Stage::PutOff
+    }
+
+    /// Whether a stop would not be heard now, or one has not been. The call may then run to its end, and be charged.
+    pub fn is_unheard(&self) -> bool {
+        let is_in_vain = |search: Search| {
+            search.reached_at.is_none()
+                && (search.met_silence || search.tries > 1 && !self.has(Health::Open))
+        };
+        self.is_unheard || self.stage == Stage::Wanted && self.search.is_some_and(is_in_vain)
+    }
+
+    /// Whether a gateway has looked for the call in vain, or none has lately said that it is running.
+    pub fn is_missed(&self) -> bool {
+        self.is_gone
+            || self.search.is_some_and(|search| search.is_missed)
+            || elapsed(self.lived_at, self.clock.own) > 2 * self.pace()
+    }
+
+    /// What a later try would ask for, but for its turn.
+    pub fn left(&self) -> Resume {
+        Resume { offset: 0, ..self.header(self.turn) }
+    }
+
+    /// For a call that has been given up.
+    pub fn whereabouts(&self) -> Whereabouts {
+        match () {
+            () if self.is_gone || self.fate == Fate::Unpaid => Whereabouts::Gone,
+            () if self.is_unheard => Whereabouts::Unheard,
+            () if self.is_nowhere => Whereabouts::Nowhere,
+            () => Whereabouts::OutOfReach,
+        }
+    }
+
+    pub fn is_collecting(&self) -> bool {
+        self.is_collecting
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -586,16 +649,9 @@ impl Resumption {
         if let Some(search) = self.search.as_mut().filter(|_| may_lapse) {
             search.reached_at.take_if(|at| elapsed(*at, now) >= RESUME_TIME / 2);
         }
-        if self.is_due_to_be_put_off() {
-            return Some(self.leave_to_the_repeat());
-        }
-        match self.judge() {
-            // However the wait has ended, an owner that comes back has parked the answer.
-            Some(SILENT) if self.has_waited && self.can_be_collected() && self.may_be_kept() => {
-                return Some(self.leave_to_the_repeat());
-            }
-            Some(cause) => return Some(self.give_up(cause)),
-            None => {}
+        let cause = if self.is_due_to_be_put_off() { Some(PUT_OFF) } else { self.judge() };
+        if let Some(cause) = cause {
+            return Some(self.give_up(cause));
         }
         let Some(mut search) = self.search else { return self.keep().map(Action::Send) };
         // Tries for an owner that has gone would take the line from the answer itself.
@@ -668,6 +724,8 @@ impl Resumption {
             return Some(GONE);
         } else if self.read.is_some() && self.breaks > limits::VAIN_BREAKS {
             return Some(KEEPS_BREAKING);
+        } else if self.is_collecting && self.is_nowhere && age.min(quiet) >= limits::SILENCE {
+            return Some(GONE);
         }
         let is_unseen = self.owner.is_none() && self.read.is_none();
         let is_open = self.has(Health::Open);
@@ -722,11 +780,6 @@ impl Resumption {
         self.may_put_off && self.offset <= limits::COLLECTED_BYTES
     }
 
-    fn leave_to_the_repeat(&mut self) -> Action {
-        self.may_put_off = false;
-        Action::PutOff(Resume { offset: 0, ..self.header(self.turn) })
-    }
-
     /// Whether an owner that is out of reach may have the answer, and will charge for it.
     fn may_be_kept(&self) -> bool {
         let is_cut_off = self.search.is_some_and(|search| search.reached_at.is_none());
@@ -750,10 +803,24 @@ impl Resumption {
     }
 
     fn give_up(&mut self, cause: &'static str) -> Action {
+        // However the wait has ended, an owner that comes back has parked the answer.
+        let is_for_the_repeat = match cause {
+            PUT_OFF => true,
+            SILENT => self.read.is_some() || self.has_waited && self.may_be_kept(),
+            // If that befalls its repeat too, the answer itself may be to blame.
+            KEEPS_BREAKING => !self.is_inherited,
+            _ => false,
+        };
+        if is_for_the_repeat && self.may_put_off && self.stage == Stage::Wanted {
+            self.is_unheard = self.search.is_some_and(|it| it.reached_at.is_none());
+            self.put_off();
+            return Action::GiveUp(cause);
+        }
         // The owner runs a call on through an outage, so its stop is worth making again.
         let is_unstopped = self.kind == Kind::Paid
             && self.search.is_some_and(|it| it.reached_at.is_none() && self.lived_at <= it.since)
             && elapsed(self.lived_at, self.clock.own) < STALL_TIME;
+        self.is_unheard |= self.stage == Stage::Stopping && is_unstopped;
         self.links.retain(|_, health| *health == Health::Uploading);
         (self.search, self.owner) = (None, self.owner.filter(|_| self.read.is_some()));
         if self.stage == Stage::Stopping && !is_unstopped
@@ -802,7 +869,7 @@ impl Resumption {
     }
 
     fn confirmed(&mut self, owner: Option<GatewayName>) {
-        (self.owner, self.has_waited) = (owner.or(self.owner), false);
+        (self.owner, self.has_waited, self.is_nowhere) = (owner.or(self.owner), false, false);
         (self.lived_at, self.unanswered_at) = (self.clock.own, None);
         self.touch_at = after(self.clock.own, limits::TOUCH_PERIOD);
     }

@@ -248,7 +248,6 @@ impl World {
                 (Action::Send(attempt), _) => self.open(Some(attempt), attempt.resume),
                 (Action::LookUp, _) => self.machine.looked_up(Fate::Unknown, now),
                 (Action::GiveUp(cause), _) => return Err(cause),
-                (Action::PutOff(_), _) => return Err(PUT_OFF),
             }
         }
         assert!(!self.machine.pause().is_zero(), "the driver would spin");
@@ -329,7 +328,7 @@ fn given_up(mut machine: Resumption, word: Option<Word>, fate: Fate) -> Option<u
             match action {
                 Action::Send(it) => word.into_iter().for_each(|word| machine.heard(it, word, now)),
                 Action::LookUp => machine.looked_up(fate, now),
-                Action::GiveUp(_) | Action::PutOff(_) => return Some(now / 1000),
+                Action::GiveUp(_) => return Some(now / 1000),
             }
         }
         if machine.is_over() {
@@ -441,7 +440,7 @@ fn put_off_at(mut machine: Resumption, outage: u64, word: Word, has_pings: bool)
                 Action::Send(_) => {}
                 Action::LookUp if is_out => machine.looked_up(Fate::Unknown, now),
                 Action::LookUp => machine.looked_up(Fate::Running, now),
-                Action::PutOff(_) => return Some(now / 1000),
+                Action::GiveUp(_) if machine.is_put_off() => return Some(now / 1000),
                 Action::GiveUp(_) => return None,
             }
         }
@@ -549,7 +548,6 @@ fn a_paid_answer_in_line_at_its_relay_outlives_its_gateway() {
                     Action::Send(attempt) => machine.heard(attempt, word, now),
                     Action::LookUp => machine.looked_up(Fate::Paid, now),
                     Action::GiveUp(cause) => panic!("{word:?} at {now}: {cause}"),
-                    Action::PutOff(_) => panic!("{word:?} at {now}: it is put off"),
                 }
             }
         }
@@ -591,7 +589,7 @@ fn outage(word: Option<Word>, back: Millis) -> (Millis, Millis) {
             match action {
                 Action::Send(it) => word.into_iter().for_each(|word| machine.heard(it, word, now)),
                 Action::LookUp => machine.looked_up(Fate::Unknown, now),
-                Action::GiveUp(_) | Action::PutOff(_) => {}
+                Action::GiveUp(_) => {}
             }
         }
         now > 31_000 && !machine.is_hopeful()
@@ -638,4 +636,41 @@ fn answers_that_break_together_come_back_evenly_over_a_second() {
         tenths[machine.pause().as_millis() as usize / 100] += 1;
     }
     assert!(tenths.iter().all(|count| (60..140).contains(count)), "{tenths:?}");
+}
+
+#[test]
+fn the_links_that_its_own_resumes_break_do_not_count_against_an_answer_that_pauses() {
+    let (mut machine, mut link) = (begun(Kind::Paid, 1), 1);
+    for now in (0..560_000).step_by(STEP as usize) {
+        while let Some(action) = machine.poll(now) {
+            match action {
+                Action::Send(it) if it.resume.turn > link => {
+                    machine.closed(link, now);
+                    assert!(machine.begun(it.resume, name(), now));
+                    link = it.resume.turn;
+                }
+                Action::GiveUp(cause) => panic!("at {now}: {cause}"),
+                _ => {}
+            }
+        }
+    }
+    assert!(link > limits::VAIN_BREAKS + 1);
+}
+
+#[test]
+fn a_repeat_sends_no_stop_unless_its_answer_has_begun_or_is_gone() {
+    for (word, stops) in [
+        (None, false),
+        (Some(Word::Nothing), false),
+        (Some(Word::Missing), false),
+        (Some(Word::Gone), true),
+    ] {
+        let mut repeat = Resumption::new(Kind::Free, StdRng::seed_from_u64(1), 0);
+        repeat.allow_putting_off();
+        repeat.inherit(Resume { turn: TURNS, ..machine(Kind::Paid, 1).1 }, 0);
+        let Some(Action::Send(first)) = repeat.poll(0) else { panic!("it does not ask") };
+        assert!(first.resume.turn > TURNS);
+        word.into_iter().for_each(|word| repeat.heard(first, word, 0));
+        assert_eq!(repeat.stop(0), stops, "{word:?}");
+    }
 }

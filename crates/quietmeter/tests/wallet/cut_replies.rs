@@ -391,7 +391,7 @@ async fn the_balance_brings_back_the_reserve_of_a_call_that_never_arrived() -> R
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     go_down_under_a_call(&stand_in);
     let lost = wallet.call(&Request::post("/echo", "")?).await.map(drop);
-    assert!(matches!(lost, Err(quietmeter_wallet::Error::Unsettled)), "{lost:?}");
+    assert!(matches!(lost, Err(quietmeter_wallet::Error::Uncollected)), "{lost:?}");
     stand_in.rule(|_| Act::Pass);
     assert_eq!(wallet.balance().await?.pending, 0);
     assert_books_balance(&testbed, &wallet).await

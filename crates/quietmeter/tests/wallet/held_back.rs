@@ -112,9 +112,10 @@ async fn a_call_whose_shard_is_down_may_be_repeated_and_runs_once() -> Result<()
     start_stores(&mut testbed).await?;
     hoard.deliver_all().await?;
     assert_books_balance(&testbed, &Wallet::open(&directory)?).await?;
-    assert!(matches!(repeat("delivered").await?, Some(Error::AnswerLost(_))));
+    assert!(repeat("delivered").await?.is_none(), "it collects the answer");
     assert_eq!(testbed.runs("delivered").await?, 1);
-    assert!(repeat("delivered").await?.is_none(), "the app has been told, and may pay again");
+    assert!(repeat("delivered").await?.is_none(), "the app has its answer, and may pay again");
+    assert_eq!(testbed.runs("delivered").await?, 2);
     Ok(())
 }
 

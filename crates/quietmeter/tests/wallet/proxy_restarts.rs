@@ -77,8 +77,38 @@ async fn is_repeated_after_a_restart(overlaps: bool, job: &str, again: &str) -> 
     while repeat.status() == 503 {
         repeat = as_an_sdk(&url, "/echo", again, 1).await?;
     }
-    assert_is_final(&repeat);
+    // The job is still running, so no app has had its answer. But that has the first try's id.
+    if job == again {
+        assert_eq!((repeat.status().as_u16(), &repeat.body()[..]), (200, job.as_bytes()));
+    } else {
+        assert_is_final(&repeat);
+    }
     assert_eq!(testbed.runs("job").await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_repeat_with_an_idempotency_key_collects_what_a_killed_proxy_has_paid_for() -> Result<()>
+{
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let (cli, job) = (Cli(testbed.scratch("w")), "[sim mark=job delay=3s]");
+    let order = async |url: &str| {
+        let request =
+            http::Request::post(format!("{url}/echo")).header("idempotency-key", "order-1");
+        fetch::send(request.header("quietmeter-wait", "cost").body(job.into())?).await
+    };
+    let (mut proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let kill = async { anyhow::Ok((until_runs(&testbed, "job", 1).await?, proxy.kill().await?)) };
+    let (first, killed) = tokio::join!(order(&url), kill);
+    assert!(first.is_err() && killed.is_ok());
+
+    let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let repeat = order(&url).await?;
+    assert_eq!((&repeat.body()[..], testbed.runs("job").await?), (job.as_bytes(), 1));
+    assert_eq!(repeat.headers()["quietmeter-cost"], (FEE + 1_000_000).to_string());
+    order(&url).await?;
+    assert_eq!(testbed.runs("job").await?, 2, "a delivered answer is not collected");
     Ok(())
 }
 

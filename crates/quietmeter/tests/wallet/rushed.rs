@@ -43,10 +43,10 @@ async fn a_call_that_such_a_relay_has_passed_on_is_not_paid_for_again() -> Resul
     let (wallet, relay) = behind_a_stand_in(&testbed).await?;
     relay.rule(|it| if is_sealed(it) { Act::Alter(lie) } else { Act::Pass });
     assert!(is_refused(&wallet, "[sim mark=on]").await);
-    let runs = testbed.runs("on").await?;
     relay.rule(|_| Act::Pass);
-    let repeat = pay(&wallet, "[sim mark=on]").await;
-    // The lie may have come first to a built-in call that this one waited for.
-    assert_eq!((repeat.is_ok(), testbed.runs("on").await?), (runs == 0, 1), "{repeat:?}");
+    // It collects the answer, unless the lie came first to a built-in call that this one waited for.
+    let receipt = pay(&wallet, "[sim mark=on]").await?;
+    assert!(receipt.charge.nanos() > FEE);
+    assert_eq!(testbed.runs("on").await?, 1);
     assert_books_balance(&testbed, &wallet).await
 }

@@ -56,11 +56,17 @@ fn repeat_a_refused_call(world: &mut World) {
     let is_refused = |(_, verdict): &(Element, Verdict)| *verdict == Verdict::Refused;
     let Some(at) = world.verdicts.iter().position(is_refused) else { return };
     let (digest, since) = (world.verdicts[at].0, world.now);
-    let asker = Asker { likeness: digest, step: None, digest, visit: None, inherits: false };
-    match world.once.handle(since, Input::Asks(asker)).unwrap() {
+    match world.once.handle(since, Input::Asks(Asker::of(digest, None))).unwrap() {
         Effect::Refuse(Loss::Charged(charge)) => world.verdicts[at].1 = Verdict::Ran(charge),
-        Effect::Refuse(Loss::MayHaveRun) => world.verdicts[at].1 = Verdict::Refunded,
-        Effect::Refuse(other) => panic!("a refused call has ended as {other:?}"),
+        // A full refund can hide a run only if some refusal was a relay's word, and no gateway's.
+        Effect::Refuse(Loss::MayHaveRun) if world.met_hearsay.contains(&digest) => {
+            let is_refunded = world.store.charges().any(|charge| charge == (Some(digest), 0));
+            assert!(is_refunded, "a call that has never won its ticket is said to have run");
+            world.verdicts[at].1 = Verdict::Refunded
+        }
+        other @ (Effect::Refuse(_) | Effect::Collect | Effect::Defer) => {
+            panic!("a refused call has ended as {other:?}")
+        }
         Effect::Decide(_) => world.start(Goal::Cancel),
         Effect::Pay => {
             world.verdicts.remove(at);
@@ -76,7 +82,16 @@ fn whatever_a_relay_holds_back_a_call_runs_at_most_once_and_as_reported() {
         let world = behind_a_hostile_relay(seed);
         let runs = &world.store.runs;
         assert!(runs.iter().all(|run| world.store.runs_of(*run) == 1), "seed {seed}: run twice");
+        let charged: u64 = world.store.charges().map(|(_, charge)| charge).sum();
+        assert_eq!(world.spent, charged, "seed {seed}: the wallet's balance is wrong");
         for (digest, verdict) in &world.verdicts {
+            let own = world.store.charges().filter(|(it, _)| *it == Some(*digest));
+            let charge = money(own.map(|(_, charge)| charge).sum());
+            match verdict {
+                Verdict::Ran(said) => assert_eq!(*said, charge, "seed {seed}"),
+                Verdict::InDoubt | Verdict::Refused => {}
+                _ => assert_eq!(charge, Money::ZERO, "seed {seed}: {verdict:?}"),
+            }
             let expected = match verdict {
                 Verdict::NotRun | Verdict::KeptFailing => 0,
                 Verdict::Ran(_) => 1,

@@ -1,12 +1,17 @@
 //! Apps that repeat their requests, and proxies that pay for them in the model's [`World`] and ask
-//! [`Once`] first. Proxies overlap, drain and are killed, the machine crashes, and the date jumps.
+//! [`Once`] first. Proxies overlap, drain and are killed, the machine crashes, and the date jumps. Outages
+//! leave answers to repeats, which give up, are killed, and find gateways away.
 
+use std::collections::BTreeSet;
+
+use quietmeter_protocol::{Nullifier, Token};
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 
 use super::*;
 use crate::limits;
-use crate::once::{Effect, Loss, Roll, Spends, Visit};
+use crate::once::repeat::Search;
+use crate::once::{Bill, Effect, Loss, LostCall, Roll, Spends, Stub, Visit};
 use crate::{after, elapsed};
 
 /// Each breaks one rule, by what the proxies tell the machine or make of its answers.
@@ -24,6 +29,11 @@ enum Mistake {
     DoesNotAskTheStore,
     DropsAnEntryAsItRefuses,
     AgesByTheDate,
+    ForgetsLosses,
+    TakesAGoneRepeatForDone,
+    TakesOutOfReachForGone,
+    TakesAMissingCallForUnrun,
+    LosesADeliveredAnswer,
 }
 
 /// An app that wants one run of a request. It repeats that until it has an answer or a final refusal.
@@ -38,6 +48,8 @@ enum Stage {
     Asking,
     /// The world's task with this id pays for it.
     Paying(u64),
+    /// It has taken a lost call.
+    Collecting,
     /// An answer is on its way to the app.
     Answering,
     /// So is a final refusal.
@@ -53,6 +65,16 @@ struct Guest {
     stage: Stage,
     spends: Vec<(TicketId, Salt)>,
     is_cut: bool,
+    /// If it has taken a lost call.
+    block: u16,
+    /// The spend whose answer it is getting.
+    answer: Option<(TicketId, Salt)>,
+}
+
+fn stub((ticket, salt): (TicketId, Salt)) -> Stub {
+    let (nullifier, token) = (Nullifier(0.into()), Token(u128::from(salt).to_le_bytes()));
+    let bill = Bill { ticket, salt, nullifier, generation: None, epoch: 1, reserve: money(FEE) };
+    Stub { token, bill: Some(bill) }
 }
 
 #[derive(Default)]
@@ -83,6 +105,11 @@ struct Machine {
     date_offset: Millis,
     refusals: Vec<Loss>,
     false_refusals: usize,
+    /// The spends whose answers an app has had, as its proxy has said, and as no crash has made it forget.
+    delivered: BTreeSet<Salt>,
+    collected: usize,
+    /// A promise about collecting.
+    broken: Option<&'static str>,
 }
 
 impl Machine {
@@ -108,6 +135,9 @@ impl Machine {
             date_offset,
             refusals,
             false_refusals,
+            delivered: BTreeSet::new(),
+            collected: 0,
+            broken: None,
         }
     }
 
@@ -160,7 +190,8 @@ impl Machine {
         let app = self.apps.remove(self.world.rng.random_range(0..self.apps.len()));
         let number = self.proxies[proxy].roll.arrive();
         let visit = Visit { proxy: proxy as u64, number, has_heirs: true };
-        self.guests.push(Guest { app, visit, stage: Stage::Asking, spends: vec![], is_cut: false });
+        let (spends, is_cut, block, answer) = Default::default();
+        self.guests.push(Guest { app, visit, stage: Stage::Asking, spends, is_cut, block, answer });
     }
 
     fn leave(&mut self, guest: Guest) {
@@ -187,6 +218,95 @@ impl Machine {
         self.leave(guest);
     }
 
+    /// The app is told to send its request again, or has given up while no gateway was heard.
+    fn lose(&mut self, guest: Guest) {
+        if !self.makes(Mistake::ForgetsLosses) {
+            self.write(guest.visit, |roll, number, _| roll.lose(number));
+            self.save_the_loss(&guest);
+        }
+        self.losses.push(Guest { is_cut: true, ..guest.clone() });
+        self.repeat(guest.app);
+        self.leave(guest);
+    }
+
+    /// Now and then the disk is full, and only the roll has it.
+    fn save_the_loss(&mut self, guest: &Guest) {
+        let Some(&(ticket, _)) = guest.spends.last().or(guest.answer.as_ref()) else { return };
+        if self.world.rng.random_ratio(1, 4) {
+            return;
+        }
+        let own = guest.spends.iter().chain(&guest.answer).filter(|it| it.0 == ticket).copied();
+        let salts = own.clone().map(|(_, salt)| salt).collect();
+        let spends = self.world.tickets.contains(&ticket).then_some(Spends {
+            ticket,
+            salts,
+            may_repeat: false,
+        });
+        let stubs = own.map(stub).collect();
+        let call = LostCall { spends, stubs, gateway: None, block: guest.block, was_left: false };
+        self.tell(Input::Lost(Self::asker(guest), call));
+    }
+
+    /// One gateway in four loses each answer that it has.
+    fn is_kept(&self, (ticket, salt): (TicketId, Salt)) -> bool {
+        let has_won = self.world.store.records.get(&ticket).is_some_and(|it| it.0.salt == salt);
+        has_won && !salt.is_multiple_of(4)
+    }
+
+    fn collect(&mut self, mut guest: Guest) {
+        let Some(taken) = self.once.taken(guest.visit) else {
+            return self.broken = Some("a repeat has been robbed of the call that it took");
+        };
+        let spend @ (ticket, _) = taken.stub.bill.map(|it| (it.ticket, it.salt)).unwrap();
+        if taken.open.is_some() {
+            self.start_a_cancel();
+        }
+        let is_sure = taken.open.is_none() || self.makes(Mistake::TakesAMissingCallForUnrun);
+        let search = match self.world.rng.random_range(0..6) {
+            0 => Search::Unheard,
+            1 if self.makes(Mistake::TakesOutOfReachForGone) => Search::Gone,
+            1 => Search::OutOfReach,
+            _ if self.is_kept(spend) => {
+                self.collected += 1;
+                if self.delivered.contains(&spend.1) {
+                    self.broken = Some("a new call has had a delivered answer");
+                }
+                return self.guests.push(Guest {
+                    stage: Stage::Answering,
+                    answer: Some(spend),
+                    ..guest
+                });
+            }
+            _ if is_sure => Search::Gone,
+            _ => Search::NotMade,
+        };
+        // Only by that mistake: a spend that no gateway has may yet arrive.
+        let is_early = search == Search::Gone && taken.open.is_some() && is_sure;
+        is_early.then(|| self.tell(Input::NeverRan(ticket)));
+        guest.stage = match self.tell(Input::Searched(guest.visit, search)).unwrap() {
+            Effect::Collect => Stage::Collecting,
+            Effect::Pay => Stage::Asking,
+            Effect::Refuse(_) => {
+                let charged = self.world.store.settled(ticket).filter(|it| it.1 != Money::ZERO);
+                if charged.is_some_and(|(winner, _)| self.is_kept((ticket, winner.salt))) {
+                    self.broken = Some("a charged answer that was kept has been given up");
+                }
+                Stage::Refusing
+            }
+            _ => {
+                self.repeat(guest.app);
+                return self.leave(guest);
+            }
+        };
+        self.guests.push(guest);
+    }
+
+    fn start_a_cancel(&mut self) {
+        if !self.world.tasks.iter().any(|it| it.goal == Goal::Cancel) {
+            self.world.start(Goal::Cancel);
+        }
+    }
+
     fn stop(&mut self, proxy: usize) {
         let own: Vec<_> = self.guests.extract_if(.., |it| it.visit.proxy == proxy as u64).collect();
         for guest in own {
@@ -209,6 +329,9 @@ impl Machine {
         for Proxy { written, .. } in &mut self.proxies {
             written.truncate(self.world.rng.random_range(0..=written.len()));
         }
+        for (_, salt) in self.unsaved.iter().filter(|it| it.block > 0).filter_map(|it| it.answer) {
+            self.delivered.remove(&salt);
+        }
         self.losses.append(&mut self.unsaved);
         self.booted_at = self.world.now;
         self.once = match self.makes(Mistake::EntriesAreNotSynced) {
@@ -218,16 +341,10 @@ impl Machine {
     }
 
     fn asker(Guest { app, visit, .. }: &Guest) -> Asker {
-        Asker {
-            likeness: app.request,
-            step: None,
-            digest: app.request,
-            visit: Some(*visit),
-            inherits: true,
-        }
+        Asker { inherits: true, ..Asker::of(app.request, Some(*visit)) }
     }
 
-    fn ask(&mut self, guest: &Guest) -> Stage {
+    fn ask(&mut self, guest: &mut Guest) -> Stage {
         let (saved, digest) = (self.once.clone(), guest.app.request);
         self.call_the_rolls(guest.visit.proxy);
         let visit = Some(guest.visit).filter(|_| !self.makes(Mistake::DropsAnEntryAsItRefuses));
@@ -243,11 +360,19 @@ impl Machine {
             self.refusals.push(loss);
             return Stage::Refusing;
         }
-        self.once = saved;
+        if let Some(taken) = self.once.taken(guest.visit) {
+            guest.block = taken.block;
+            return Stage::Collecting;
+        }
+        (self.once, guest.block) = (saved, 0);
+        if let Effect::Decide(ticket) = effect
+            && self.world.store.running().contains(&ticket)
+        {
+            self.call_the_rolls(guest.visit.proxy);
+            self.tell(Input::StillRunning(ticket));
+        }
         if effect != Effect::Pay && !self.makes(Mistake::DoesNotAskTheStore) {
-            if !self.world.tasks.iter().any(|it| it.goal == Goal::Cancel) {
-                self.world.start(Goal::Cancel);
-            }
+            self.start_a_cancel();
             return Stage::Asking;
         }
         self.world.start(Goal::Pay(digest));
@@ -261,16 +386,25 @@ impl Machine {
             Stage::Asking if guest.app.failed_at.is_some_and(has_given_up) => {
                 return self.leave(guest);
             }
-            Stage::Asking => match self.ask(&guest) {
+            Stage::Asking => match self.ask(&mut guest) {
                 Stage::Refusing if self.refusals.last() != Some(&Loss::Known) => {
                     return self.cut(guest);
                 }
                 stage => stage,
             },
+            Stage::Paying(_) if !guest.spends.is_empty() && self.world.rng.random_ratio(1, 8) => {
+                return self.lose(guest);
+            }
             paying @ Stage::Paying(_) => paying,
+            Stage::Collecting => return self.collect(guest),
+            Stage::Answering if self.world.rng.random_ratio(1, 5) => return self.lose(guest),
             Stage::Answering if self.world.rng.random_ratio(1, 5) => return self.cut(guest),
             Stage::Answering | Stage::Refusing => Stage::Delivered,
-            Stage::Delivered => return self.leave(guest),
+            Stage::Delivered => {
+                self.delivered.extend(guest.answer.map(|(_, salt)| salt));
+                self.makes(Mistake::LosesADeliveredAnswer).then(|| self.save_the_loss(&guest));
+                return self.leave(guest);
+            }
         };
         self.guests.push(guest);
     }
@@ -279,7 +413,7 @@ impl Machine {
     fn work(&mut self, at: usize) {
         let world = &mut self.world;
         let (id, tickets) = (world.tasks[at].id, world.tickets.clone());
-        let (sent, told, paid) = (world.network.len(), world.verdicts.len(), world.paid);
+        let (sent, told, paid) = (world.network.len(), world.verdicts.len(), world.paid.len());
         world.step(at);
         tickets.into_iter().for_each(|ticket| self.note_a_decision(ticket));
         let Some(at) = self.guests.iter().position(|it| it.stage == Stage::Paying(id)) else {
@@ -291,27 +425,28 @@ impl Machine {
             let spends = Spends { ticket, salts: vec![salt], may_repeat: false };
             self.call_the_rolls(guest.visit.proxy);
             self.unsaved.clear();
-            self.tell(Input::Spends {
-                visit: guest.visit,
-                likeness: guest.app.request,
-                step: None,
-                spends,
-            });
+            self.tell(Input::Spends(Self::asker(&guest), spends, Some(stub((ticket, salt)))));
         }
         match self.world.verdicts.get(told).map(|(_, verdict)| *verdict) {
-            None if self.world.paid > paid => {
+            None if self.world.paid.len() > paid => {
                 if self.makes(Mistake::LeavesBeforeTheEnd) {
                     self.write(guest.visit, Roll::leave);
                 }
-                return self.guests.push(Guest { stage: Stage::Answering, ..guest });
+                return self.guests.push(Guest {
+                    stage: Stage::Answering,
+                    answer: guest.spends.last().copied(),
+                    ..guest
+                });
             }
             None if self.world.tasks.iter().any(|it| it.id == id) => {
                 return self.guests.push(guest);
             }
-            Some(Verdict::Ran(_) | Verdict::Refunded | Verdict::InDoubt) => return self.cut(guest),
+            Some(Verdict::InDoubt) => return self.lose(guest),
+            Some(Verdict::Ran(_) | Verdict::Refunded) => return self.cut(guest),
             Some(Verdict::Refused) if !self.makes(Mistake::ForgetsRefusals) => {
                 let spends @ Spends { ticket, .. } = self.world.refused.take().unwrap();
-                self.tell(Input::Refused(Self::asker(&guest), spends));
+                let stubs = spends.salts.iter().map(|salt| stub((ticket, *salt))).collect();
+                self.tell(Input::Refused(Self::asker(&guest), spends, stubs));
                 self.refused.push(ticket);
                 self.losses.push(guest.clone());
             }
@@ -362,7 +497,15 @@ impl Machine {
             }
             (draw @ 400..650, Some(at)) => {
                 let guest = self.guests.remove(at);
-                if draw < 412 { self.leave(guest) } else { self.attend(guest) }
+                match guest.stage {
+                    _ if draw >= 412 => self.attend(guest),
+                    Stage::Collecting if self.makes(Mistake::TakesAGoneRepeatForDone) => {
+                        self.repeat(guest.app);
+                        self.leave(guest)
+                    }
+                    Stage::Collecting => self.lose(guest),
+                    _ => self.leave(guest),
+                }
             }
             _ if !tasks.is_empty() => {
                 let at = rng.random_range(0..tasks.len());
@@ -373,8 +516,8 @@ impl Machine {
     }
 }
 
-/// The refusals that were given, or the promise that was broken.
-fn run(seed: u64, mistake: Option<Mistake>) -> Result<Vec<Loss>, String> {
+/// The refusals that were given and how many answers were collected, or the promise that was broken.
+fn run(seed: u64, mistake: Option<Mistake>) -> Result<(Vec<Loss>, usize), String> {
     let mut machine = Machine::new(seed, mistake);
     (0..1500).for_each(|_| machine.step());
     machine.running().into_iter().for_each(|proxy| machine.stop(proxy));
@@ -385,7 +528,7 @@ fn run(seed: u64, mistake: Option<Mistake>) -> Result<Vec<Loss>, String> {
             machine.tell(Input::Decided(ticket, None));
         }
     }
-    machine.world.now = after(machine.world.now, limits::DOUBT_MEMORY);
+    machine.world.now = after(machine.world.now, limits::COLLECTING_TIME);
     machine.tell(Input::Tick);
     let Machine { world: World { mut store, network, epoch, .. }, wishes, .. } = machine;
     network.iter().for_each(|message| _ = store.claim(message, epoch));
@@ -395,10 +538,12 @@ fn run(seed: u64, mistake: Option<Mistake>) -> Result<Vec<Loss>, String> {
         "a repeat has run"
     } else if machine.false_refusals > 0 {
         "a request was refused that repeated no lost answer"
+    } else if let Some(broken) = machine.broken {
+        broken
     } else if !machine.once.is_empty() {
         "an entry stays for ever"
     } else {
-        return Ok(machine.refusals);
+        return Ok((machine.refusals, machine.collected));
     };
     Err(format!("seed {seed}: {broken}"))
 }
@@ -406,8 +551,11 @@ fn run(seed: u64, mistake: Option<Mistake>) -> Result<Vec<Loss>, String> {
 #[test]
 fn whatever_befalls_the_proxies_no_repeat_runs_and_no_new_call_is_refused() {
     let seeds = std::env::var("WALLET_SEEDS").map_or(2000, |seeds| seeds.parse().unwrap());
-    let refusals: Vec<_> =
-        (0..seeds).into_par_iter().flat_map(|it| run(it, None).unwrap()).collect();
+    let (refusals, collected): (Vec<_>, Vec<_>) =
+        (0..seeds).into_par_iter().map(|it| run(it, None).unwrap()).unzip();
+    let (refusals, collected) = (refusals.concat(), collected.iter().sum::<usize>());
+    println!("{collected} repeats collected an answer");
+    assert!(collected as u64 > seeds, "the faults left too little to check");
     for kind in [Loss::Known, Loss::Charged(money(FEE)), Loss::MayHaveRun] {
         let count = refusals.iter().filter(|loss| **loss == kind).count();
         println!("{count} repeats were refused as {kind:?}");
@@ -431,6 +579,11 @@ fn each_planted_mistake_is_caught() {
         DoesNotAskTheStore,
         DropsAnEntryAsItRefuses,
         AgesByTheDate,
+        ForgetsLosses,
+        TakesAGoneRepeatForDone,
+        TakesOutOfReachForGone,
+        TakesAMissingCallForUnrun,
+        LosesADeliveredAnswer,
     ] {
         let caught = (0..20_000).find_map(|seed| run(seed, Some(mistake)).err());
         println!("{mistake:?}: {}", caught.unwrap_or_else(|| panic!("{mistake:?} goes unseen")));

@@ -111,8 +111,8 @@ fn enter_one(state: &mut State, news: &News, totals: &Totals, now: &Reading) {
     let State { slots, history, once, .. } = state;
     match *news {
         News::Spent { ticket, ref own, remarks, is_unrun } => {
-            let ran = Some((own.salt, own.charge)).filter(|_| !is_unrun);
-            once.handle(now.steady, Input::Decided(ticket, ran));
+            let ran = Input::Decided(ticket, Some((own.salt, own.charge)));
+            once.handle(now.steady, if is_unrun { Input::NeverRan(ticket) } else { ran });
             history.tabs.decided(ticket, Some((own.salt, own.charge)));
             let event = match own.purpose {
                 Purpose::Payout => return,

@@ -8,7 +8,8 @@
 //!
 //! A state's [steps](super::steps) follow its contents, and have checksums of their own.
 //!
-//! Format 1 has no owner. Formats 3 and 4 add fields to the state, which earlier readers would drop.
+//! Format 1 has no owner. Formats 3 to 5 add fields to the state, which earlier readers would drop. No other
+//! file has format 5.
 //! Every format keeps the first line as it is, so that an older release tells a newer file from a
 //! damaged one, and does not repair it.
 
@@ -19,6 +20,7 @@ use super::steps;
 
 pub const MAGIC: &str = "quietmeter-wallet";
 pub const VERSION: u32 = 4;
+pub const STATE_VERSION: u32 = 5;
 const OWNER: &str = "owner ";
 
 /// Names a wallet in its files, and says nothing about its secret.
@@ -57,10 +59,15 @@ fn checksum(kind: &str, version: u32, rest: &[u8]) -> blake3::Hash {
     blake3::Hasher::new().update(format!("{kind} {version}\n").as_bytes()).update(rest).finalize()
 }
 
+fn version_of(kind: &str) -> u32 {
+    if kind == "state" { STATE_VERSION } else { VERSION }
+}
+
 /// `kind` is covered by the checksum, so that one file is not taken for another.
 pub fn wrap(kind: &str, owner: &Owner, body: &[u8]) -> Zeroizing<Vec<u8>> {
     let rest = Zeroizing::new([OWNER.as_bytes(), owner.0.as_bytes(), b"\n", body].concat());
-    let header = format!("{MAGIC} {VERSION} {}\n", checksum(kind, VERSION, &rest));
+    let version = version_of(kind);
+    let header = format!("{MAGIC} {version} {}\n", checksum(kind, version, &rest));
     Zeroizing::new([header.as_bytes(), &rest].concat())
 }
 
@@ -120,7 +127,7 @@ pub fn unwrap_exactly(kind: &str, bytes: &[u8]) -> Result<Contents, Flaw> {
     }
     let (owner, body) = match version {
         1 => (None, rest),
-        2..=VERSION => first_line(rest)
+        2.. if version <= version_of(kind) => first_line(rest)
             .and_then(|(line, body)| Some((Some(Owner(line.strip_prefix(OWNER)?.into())), body)))
             .ok_or(Flaw::Damage("it names no owner"))?,
         _ => return Err(Flaw::Version(version)),
@@ -140,7 +147,7 @@ mod tests {
     fn sample(body: &[u8]) -> (Vec<u8>, Contents) {
         let owner = Owner("0123".into());
         let file = wrap("state", &owner, body).to_vec();
-        (file, Contents { owner: Some(owner), version: VERSION, body: body.to_vec().into() })
+        (file, Contents { owner: Some(owner), version: STATE_VERSION, body: body.to_vec().into() })
     }
 
     proptest! {
@@ -178,8 +185,8 @@ mod tests {
 
     #[test]
     fn a_newer_format_and_a_misnamed_file_are_told_apart() {
-        let newer = format!("{MAGIC} 5 {}\n{{}}", checksum("state", 5, b"{}"));
-        assert_eq!(unwrap("state", newer.as_bytes()), Err(Flaw::Version(5)));
+        let newer = format!("{MAGIC} 6 {}\n{{}}", checksum("state", 6, b"{}"));
+        assert_eq!(unwrap("state", newer.as_bytes()), Err(Flaw::Version(6)));
         assert!(matches!(unwrap("wallet", &sample(b"{}").0), Err(Flaw::Damage(_))));
     }
 }

@@ -118,6 +118,7 @@ impl State {
             self.once = calls.upgrade(&self.lanes, now.steady);
         }
         self.history.retime(|time| now.carry(&then, time), now.steady);
+        self.once.0.iter_mut().for_each(|entry| entry.carry_over(&then, now));
     }
 
     /// That of the newest head.

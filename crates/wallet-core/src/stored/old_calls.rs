@@ -52,10 +52,8 @@ impl OldCalls {
         };
         let mut taken = Vec::from_iter(doubts.iter().map(|doubt| doubt.ticket));
         for doubt @ Doubt { digest, .. } in doubts.extract_if(.., |it| !it.needs_a_note) {
-            let asker =
-                Asker { likeness: digest, step: None, digest, visit: None, inherits: false };
             let (spends, decided) = spends_of(&doubt, true);
-            tell(Input::Refused(asker, spends));
+            tell(Input::Refused(Asker::of(digest, None), spends, Vec::new()));
             tell(decided);
         }
         for (likeness, digest, is_answered) in self.notes.iter().filter_map(|text| note(text)) {
@@ -73,7 +71,7 @@ impl OldCalls {
             // No roll has this name, so the proxy counts as gone.
             let visit = Visit { proxy: 0, number: roll.arrive(), has_heirs: true };
             let (spends, decided) = spends_of(&doubt, false);
-            tell(Input::Spends { visit, likeness, step: None, spends });
+            tell(Input::Spends(Asker::of(likeness, Some(visit)), spends, None));
             tell(decided);
         }
         once

@@ -1,5 +1,6 @@
 //! Carries saved times over a restart of the machine, which begins the steady clock anew.
 
+use quietmeter_client_core::START;
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
@@ -30,12 +31,18 @@ impl Reading {
         let away = self.wall.saturating_sub(saved.wall);
         time.saturating_add(self.steady).saturating_sub(saved.steady.saturating_add(away))
     }
+
+    /// The same with no regard to the date, as if this run of the machine had begun at that other reading.
+    pub fn carry_by_uptime(&self, saved: &Self, time: Millis) -> Millis {
+        match self.boot == saved.boot {
+            true => time,
+            false => START.saturating_sub(saved.steady.saturating_sub(time)),
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use quietmeter_client_core::START;
-
     use super::*;
 
     const YEAR: u64 = 365 * 86_400_000;

@@ -146,9 +146,14 @@ pub fn replay(state: &mut State, steps: &[u8], now: &Reading) -> End {
 fn take(state: &mut State, line: &[u8], now: &Reading) -> Option<()> {
     let line = line.strip_prefix(MARK.as_bytes())?;
     let (sum, json) = (line.get(..CHECKSUM_DIGITS)?, line.get(CHECKSUM_DIGITS + 1..)?);
-    let step: Step = serde_json::from_slice(json).ok()?;
+    let mut step: Step = serde_json::from_slice(json).ok()?;
     if sum != checksum(json).as_bytes() || step.saves != state.saves + 1 {
         return None;
+    }
+    for edit in &mut step.once {
+        if let Edit::Put(entry) = edit {
+            entry.carry_over(&step.clock, now);
+        }
     }
     let (entries, once) =
         (edited(&state.history.recent, step.entries)?, edited(&state.once.0, step.once)?);
@@ -241,7 +246,8 @@ mod tests {
         let ticket = quietmeter_credit::TicketId::first(1, 1);
         let spends = once::Spends { ticket, salts: vec![7], may_repeat: false };
         let likeness = quietmeter_protocol::Element::from_bytes([0; 32]).unwrap();
-        busy.once.handle(0, once::Input::Spends { visit, likeness, step: None, spends });
+        busy.once
+            .handle(0, once::Input::Spends(once::Asker::of(likeness, Some(visit)), spends, None));
         assert!(between(&idle, &busy, clock()).is_some());
         assert_eq!(between(&busy, &idle, clock()), None);
     }

@@ -33,9 +33,6 @@ pub(super) async fn serve<F: Future<Output = Response<Body>>>(
     let _ = socket.set_nodelay(true);
     // A steady reader would otherwise look like rare bursts to the relay, which cuts off a silent one.
     let _ = unix::hold_little_unsent(&socket);
-    // In HTTP/1.0, which nginx speaks by default, a close is how a whole reply ends. So any other end
-    // must be a reset, that of a killed proxy included.
-    let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
     let (peer, backlog) = (Peer::of(&socket), Backlog::default());
     let upgrade = parking_lot::Mutex::new(None::<Upgrade>);
     let outlet = Outlet(&mut socket, backlog.clone(), stop);
@@ -62,6 +59,8 @@ pub(super) async fn serve<F: Future<Output = Response<Body>>>(
         let closing = close(socket, peer);
         drop(backlog);
         stop.run_until_cancelled(closing).await;
+    } else {
+        let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
     }
 }
 
@@ -114,6 +113,9 @@ fn close(mut socket: TcpStream, peer: Peer) -> impl Future<Output = ()> {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use futures_util::{StreamExt, stream};
+    use http_body_util::StreamBody;
+    use hyper::body::Frame;
     use tokio::io::AsyncReadExt;
     use tokio::net::{TcpListener, TcpSocket};
 
@@ -136,6 +138,26 @@ mod tests {
             second.starts_with("HTTP/1.1 400") && second.contains("percent-encode"),
             "{second}"
         );
+    }
+
+    #[tokio::test]
+    async fn a_proxy_that_dies_resets_a_connection_only_in_mid_reply() {
+        for is_whole in [true, false] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let mut app = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let served = tokio::spawn(async move {
+                let handle = |_, _, _| async move {
+                    let start = stream::iter([Ok(Frame::data("fine".into()))]);
+                    let body = start.chain(stream::pending().take(usize::from(!is_whole)));
+                    Response::new(Body::new(StreamBody::new(body)))
+                };
+                serve(handle, listener.accept().await.unwrap().0, &CancellationToken::new()).await
+            });
+            app.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+            app.peek(&mut [0]).await.unwrap();
+            served.abort();
+            assert_eq!(app.read_to_end(&mut Vec::new()).await.is_ok(), is_whole);
+        }
     }
 
     #[tokio::test]

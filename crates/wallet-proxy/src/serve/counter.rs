@@ -24,8 +24,8 @@ const LISTING_TIME: Duration = Duration::from_secs(5);
 pub(super) struct Counter {
     pub name: Name,
     pub wallet: Wallet,
-    /// The handle that each of the guard's tokens pays through.
-    payers: Vec<Wallet>,
+    /// The handle that each of the guard's tokens pays through, and the name of its app.
+    payers: Vec<(Wallet, String)>,
     pub desk: Desk,
 }
 
@@ -34,7 +34,7 @@ impl Counter {
     pub async fn open(name: Name, wallet: Wallet, tokens: &[Token], may_return: bool) -> Self {
         let payer = |Token { key, cap }: &Token| {
             let name = hex::encode(&blake3::derive_key("quietmeter token 1", key.as_bytes())[..8]);
-            cap.map_or_else(|| wallet.clone(), |cap| wallet.capped(&name, cap))
+            (cap.map_or_else(|| wallet.clone(), |cap| wallet.capped(&name, cap)), name)
         };
         let (payers, host) =
             (tokens.iter().map(payer).collect(), Host::new(&wallet, may_return, true));
@@ -43,9 +43,16 @@ impl Counter {
         Self { name, payers, desk: Desk::new(&wallet, host), wallet }
     }
 
+    /// For a proxy that ends with its app, which gets another token at the next one.
+    pub fn serve_one_app(&mut self) {
+        self.desk.host = Host::new(&self.wallet, true, false);
+        self.payers.iter_mut().for_each(|(_, name)| name.clear());
+    }
+
     /// For an app that has given the token at this place.
-    pub fn payer(&self, token: Option<usize>) -> &Wallet {
-        token.and_then(|it| self.payers.get(it)).unwrap_or(&self.wallet)
+    pub fn desk_for(&self, token: Option<usize>) -> Desk {
+        let payer = token.and_then(|it| self.payers.get(it));
+        payer.map_or_else(|| self.desk.clone(), |(wallet, name)| self.desk.through(wallet, name))
     }
 
     pub async fn forward(
@@ -54,7 +61,7 @@ impl Counter {
         request: Request<Bytes>,
         backlog: Backlog,
     ) -> Result<Response<Body>, Refusal> {
-        let (response, stay) = self.desk.through(self.payer(token)).serve(request, None).await?;
+        let (response, stay) = self.desk_for(token).serve(request, None).await?;
         // A paid reply states no length, so the app has it whole only with the last chunk or the close.
         let end = stream::iter(stay.as_ref().map(|_| backlog.clone()));
         let end = end.filter_map(|backlog| async move {

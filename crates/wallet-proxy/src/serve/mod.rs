@@ -121,10 +121,7 @@ impl Proxy {
     pub(crate) fn serve_one_app(&mut self) {
         let handler = Arc::get_mut(&mut self.handler).expect("it is not yet running");
         handler.guard.admits_own_user = true;
-        handler
-            .counters
-            .iter_mut()
-            .for_each(|it| it.desk.host = Host::new(&it.wallet, true, false));
+        handler.counters.iter_mut().for_each(Counter::serve_one_app);
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -247,7 +244,7 @@ impl Handler {
         }
         let counter = counter?;
         if request.headers().get(UPGRADE).is_some_and(is_websocket) {
-            let reply = socket::accept(counter.payer(token), &counter.desk, request.map(drop));
+            let reply = socket::accept(counter.desk_for(token), request.map(drop));
             return Ok(reply.await?.map(whole));
         }
         let asked = is_among_several.then(|| request.uri().clone());

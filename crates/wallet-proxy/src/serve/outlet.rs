@@ -36,6 +36,8 @@ struct Held {
     /// The reply lacks only its end mark.
     is_at_its_end: bool,
     is_corked: bool,
+    /// The reply has begun, so a kill or a failure must reset the connection.
+    has_begun: bool,
     /// The proxy is stopping, and has left bytes to the kernel, which gives them up after some minutes.
     may_not_arrive: bool,
     turn: Turn,
@@ -113,6 +115,10 @@ impl Outlet<'_> {
             held.turn = Turn::Unparsed;
             return None;
         }
+        // In HTTP/1.0, which nginx speaks by default, a close is how a whole reply ends. Some readers of streams take any so.
+        if !std::mem::replace(&mut held.has_begun, true) {
+            let _ = SockRef::from(&**socket).set_linger(Some(Duration::ZERO));
+        }
         if held.stay.is_some() && !held.is_old && !std::mem::replace(&mut held.is_corked, true) {
             let _ = unix::cork(socket, true).and(SockRef::from(&**socket).set_linger(None));
         }
@@ -157,6 +163,10 @@ impl AsyncWrite for Outlet<'_> {
         let mut held = held.lock();
         if held.turn == Turn::Answered {
             held.turn = Turn::BetweenRequests;
+            // At a reset, asyncio throws away a whole reply that its app has yet to read.
+            if !held.is_old && !held.is_corked {
+                let _ = SockRef::from(&**socket).set_linger(None);
+            }
         }
         if !(held.is_old && held.is_at_its_end) {
             held.stay = None;
@@ -175,9 +185,7 @@ impl AsyncWrite for Outlet<'_> {
             }
             let _ = held.waiting.take().map(|tell| tell.send(()));
         }
-        if std::mem::take(&mut held.is_corked) && !stopping.is_cancelled() {
-            let _ = SockRef::from(&**socket).set_linger(Some(Duration::ZERO));
-        }
+        held.is_corked = false;
         Poll::Ready(Ok(()))
     }
 

@@ -27,16 +27,17 @@ use quietmeter_client::read_ahead::read_ahead;
 
 /// Where the vendors' SDKs number their tries, from 0.
 const TRY_HEADER: &str = "x-stainless-retry-count";
-/// Where an app names a request, so that each of its tries has one name.
-const KEY_HEADER: &str = "idempotency-key";
 
 /// Among a reply's extensions, this names the request that follows if the reply is a redirect. Put it among that one's.
 #[derive(Clone, Copy, Debug)]
 pub struct Step(pub Element);
 
 /// Where apps hand their requests in.
+#[derive(Clone)]
 pub struct Desk {
     wallet: Wallet,
+    /// Tells those apps apart that must not get each other's answers.
+    app: Arc<str>,
     receipts: Arc<Receipts>,
     /// It keeps their repeats from being paid for.
     pub host: Arc<Host>,
@@ -53,12 +54,21 @@ pub enum Content {
 impl Desk {
     /// `host` must be of the same wallet.
     pub fn new(wallet: &Wallet, host: Arc<Host>) -> Self {
-        Self { wallet: wallet.clone(), receipts: Arc::default(), host }
+        Self { wallet: wallet.clone(), app: "".into(), receipts: Arc::default(), host }
     }
 
-    /// The same desk, for apps whose calls go through another handle on its wallet.
-    pub fn through(&self, wallet: &Wallet) -> Self {
-        Self { wallet: wallet.clone(), receipts: self.receipts.clone(), host: self.host.clone() }
+    /// The same desk for the `app` of that name, whose calls go through another handle on its wallet.
+    pub fn through(&self, wallet: &Wallet, app: &str) -> Self {
+        Self {
+            wallet: wallet.clone(),
+            app: app.into(),
+            receipts: self.receipts.clone(),
+            host: self.host.clone(),
+        }
+    }
+
+    pub fn wallet(&self) -> &Wallet {
+        &self.wallet
     }
 
     /// `None` unless `path` asks for a receipt.
@@ -76,11 +86,10 @@ impl Desk {
         let refuse = |cause| Refusal::of(cause, &self.wallet);
         let is_an_sdks_repeat = request.headers().get(TRY_HEADER).is_some_and(|it| it != "0");
         let wants_the_cost = receipts::is_cost_wanted(request.headers());
-        let key = request.headers().get(KEY_HEADER).filter(|it| !it.is_empty()).cloned();
         let step = request.extensions().get().map(|Step(name)| *name);
         let request = self.read(request).await.map_err(refuse)?;
         let prices = self.wallet.known_prices().await.map_err(refuse)?;
-        let (kind, stay) = self.receive_at(&prices, &request, key, step);
+        let (kind, stay) = self.receive_at(&prices, &request, step);
         let guest = &stay.guest;
         let mut is_guarded = true;
         let reply = async {
@@ -90,7 +99,7 @@ impl Desk {
             }
             let answer = self.wallet.begin_call(&request, Some(guest)).await?;
             // The app has the start of a model's stream, and its user may well ask anew at once.
-            is_guarded = !answer.is_free() && !answer.is_a_models_stream();
+            is_guarded = !answer.is_free() && !answer.is_a_models_stream() || answer.is_collected();
             answer.is_of_a_job_that_may_have_run().then(|| guest.cut());
             let guest = is_guarded.then(|| guest.clone());
             self.pass_on(answer, guest, wants_the_cost, receipt).await
@@ -119,19 +128,11 @@ impl Desk {
         &self,
         prices: &PriceTable,
         request: &Request,
-        key: Option<HeaderValue>,
         step: Option<Element>,
     ) -> (Kind, Stay) {
         let kind = request.quote(prices).map_or(Kind::Free, |quote| quote.kind);
-        let (id, method) = (&self.wallet.deployment_id(), request.method.as_str().as_bytes());
-        let named = key.and_then(|key| {
-            Request::post(
-                request.path(),
-                [KEY_HEADER.as_bytes(), method, key.as_bytes()].join(&b'\n'),
-            )
-            .ok()
-        });
-        let likeness = named.map_or_else(|| request.likeness(prices, kind, id), |it| it.digest(id));
+        let (id, options) = (&self.wallet.deployment_id(), self.wallet.options());
+        let likeness = request.likeness((prices, kind), id, options, &self.app);
         (
             kind,
             self.host.receive(likeness, step, matches!(kind, Kind::Paid(it) if it.is_for_models())),
@@ -140,7 +141,7 @@ impl Desk {
 
     /// For a request that an app has made on a socket. Keep it as that of [`Self::serve`].
     pub async fn receive(&self, request: &crate::Request) -> Result<Stay> {
-        Ok(self.receive_at(&*self.wallet.known_prices().await?, &request.0, None, None).1)
+        Ok(self.receive_at(&*self.wallet.known_prices().await?, &request.0, None).1)
     }
 
     /// Pays for a request that was [received](Self::receive), and reads all of its answer.

@@ -109,6 +109,7 @@ impl Refusal {
             | Error::MayHaveRun
             | Error::InDoubt(_)
             | Error::Unsettled
+            | Error::Uncollected
             | Error::Interrupted(_) => (502, json!(ANSWER_LOST)),
             Error::KeyBreaks => (503, json!("provider_inconsistent")),
             Error::Fork(..)

@@ -24,6 +24,7 @@ pub(crate) fn sweep(files: &Files) {
 #[cfg(test)]
 mod tests {
     use quietmeter_meter::{Kind, PriceTable, SAMPLE_PRICES};
+    use quietmeter_wallet_core::once::Effect;
     use quietmeter_wallet_core::request::Request;
 
     use super::*;
@@ -47,10 +48,12 @@ mod tests {
         let table = PriceTable::from_toml(SAMPLE_PRICES).unwrap();
         let ask = async |job: &str| {
             let request = Request::post("/job", format!(r#"{{"job": "{job}"}}"#))?;
-            let stay = host.receive(request.likeness(&table, Kind::Free, &id), None, false);
-            Caller { guest: Some(stay.guest.clone()), digest: request.digest(&id) }
-                .ask(&wallet)
-                .await
+            let likeness = request.likeness((&table, Kind::Free), &id, wallet.options(), "");
+            let stay = host.receive(likeness, None, false);
+            let caller =
+                Caller { guest: Some(stay.guest.clone()), likeness, digest: request.digest(&id) };
+            let effect = caller.ask(&wallet, true).await?;
+            Ok(if let Effect::Decide(ticket) = effect { Some(ticket) } else { None })
         };
         assert!(matches!(ask("answered").await, Err(Error::Repeated)));
         assert_eq!((ask("answered").await?, ask("new").await?), (None, None));

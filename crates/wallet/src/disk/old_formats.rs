@@ -111,7 +111,7 @@ async fn a_wallet_of_0_3_0_keeps_its_money_its_voucher_and_its_gates() {
         let code = DepositCode::new(&identity.id, identity.commitment(awaited), awaited.0);
         assert_eq!(code.to_string(), read("unfunded-code"));
         // Release 0.3.0 must refuse it from now on, or it would drop the new fields.
-        assert_eq!([version("state"), version("state.spare")], ["4", "4"]);
+        assert_eq!([version("state"), version("state.spare")], ["5", "5"]);
     }
 }
 

@@ -204,7 +204,7 @@ mod tests {
     use proptest::sample::Index;
     use proptest::test_runner::RngSeed;
 
-    use super::envelope::{Contents, Owner, VERSION, unwrap, wrap};
+    use super::envelope::{Contents, Owner, STATE_VERSION, unwrap, wrap};
     use super::mend;
 
     proptest! {
@@ -222,7 +222,7 @@ mod tests {
         ) {
             let (owner, body) = (Owner("0123".into()), body.into_bytes());
             let mut file = wrap("state", &owner, &body).to_vec();
-            let contents = Contents { owner: Some(owner), version: VERSION, body: body.into() };
+            let contents = Contents { owner: Some(owner), version: STATE_VERSION, body: body.into() };
             *at.get_mut(&mut file) = byte;
             let read = unwrap("state", &file).ok().or_else(|| mend("state", &file));
             prop_assert_eq!(read, Some(contents));

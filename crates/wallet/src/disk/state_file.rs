@@ -11,7 +11,7 @@ use quietmeter_protocol::Epoch;
 use quietmeter_wallet_core::deposits::{Mark, Rescan};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::options::Options;
-use quietmeter_wallet_core::stored::envelope::{self, Contents, VERSION};
+use quietmeter_wallet_core::stored::envelope::{self, Contents, STATE_VERSION};
 use quietmeter_wallet_core::stored::reading::Reading;
 use quietmeter_wallet_core::stored::steps::{self, End};
 use quietmeter_wallet_core::stored::{State, copies};
@@ -19,11 +19,11 @@ use quietmeter_wallet_import::Lanes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::clock::reading;
+use crate::clock::{now, reading};
 use crate::disk::files::{Files, Name, failed};
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
-use crate::disk::{history, old_calls};
+use crate::disk::{history, old_calls, old_losses};
 use crate::limits;
 use crate::platform::fs::File;
 use crate::platform::{FileExt, FileId, Version, once_saved, spawn_blocking};
@@ -51,6 +51,9 @@ impl Saved {
             (contents.version == 3).then(|| old_calls::read(files, name, contents)).transpose()?;
         saved.state.upgrade(contents.version, calls, saved.clock.clone(), &reading());
         let end = steps::replay(&mut saved.state, steps, &reading());
+        if contents.version < STATE_VERSION {
+            saved.state.once.upgrade(old_losses::read(files), now());
+        }
         // The spare's steps are not synced, so a crash can lose any of them.
         if end == End::Broken && name != Name::Spare {
             return Err(files.damaged(name, "one of its last changes was altered"));
@@ -356,11 +359,12 @@ impl StateFile {
         if is_backup {
             state.fall_behind(Rescan::SinceCopied);
         }
+        let has_old_losses = version < STATE_VERSION && old_losses::are_there(&self.files);
         let (file, room) = match steps {
-            _ if is_backup || spare_is_due || clock.is_none() => {
+            _ if is_backup || spare_is_due || clock.is_none() || has_old_losses => {
                 (save(&self.files, &mut state)?, limits::STEP_BYTES)
             }
-            Some((bytes, End::Whole)) if version == VERSION && is_tidy => {
+            Some((bytes, End::Whole)) if version == STATE_VERSION && is_tidy => {
                 (file, limits::STEP_BYTES.saturating_sub(bytes))
             }
             _ => (file, 0),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
+use quietmeter_notes::PublicKeys;
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
     Claim, Epoch, FilingReply, Generation, Nullifier, PayoutClaim, RefundTicket,
@@ -195,6 +196,20 @@ impl Job {
         let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;
         let saved = self.device.act(|inner, _| inner.unsaved.wait(None));
         Ok((settled.flatten(), async { Ok(saved.await?.funds) }))
+    }
+}
+
+impl Device {
+    /// Checks the refund ticket of a spend that the purses have settled already.
+    pub async fn check_refund(
+        &self,
+        keys: Arc<PublicKeys>,
+        spent: (TicketId, Nullifier),
+        ticket: RefundTicket,
+    ) -> Result<RefundTicket> {
+        let own = self.slot.keys.clone();
+        own.learn(&self.wallet.home.state.snapshot().await?.homes);
+        compute(move || own.read(&keys, spent, &ticket, None).map(|_| ticket)).await
     }
 }
 

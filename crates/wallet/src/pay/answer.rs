@@ -16,7 +16,8 @@ use quietmeter_protocol::api::{
 use quietmeter_protocol::{Epoch, Money, RefundTicket, STALL_TIME};
 use quietmeter_wallet_core::after;
 use quietmeter_wallet_core::answer::{CapWatch, TicketFilter};
-use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::error::{Error, HOW_TO_COLLECT, Result};
+use quietmeter_wallet_core::once::Bill;
 use quietmeter_wallet_core::request::conversations::Listener;
 use quietmeter_wallet_core::request::rpc::{Ids, Listening, Restorer};
 use quietmeter_wallet_core::stored::history::Remarks;
@@ -27,7 +28,9 @@ use crate::limits;
 use crate::net::Body;
 use crate::net::gateways::{Found, ticket_in};
 use crate::pay::bookmark::Bookmark;
+use crate::pay::collect::refund_of;
 use crate::pay::money::{Decided, Held, Sent};
+use crate::pay::record::Record;
 use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
 
@@ -52,6 +55,8 @@ pub struct Receipt {
 enum Payment {
     Free,
     Open(Sent),
+    /// An earlier try has paid, and the refund ticket may have come. One of 0.5.0's has left no bill.
+    Earlier(Box<(Option<Bill>, Option<RefundTicket>)>),
     Done(Box<(Receipt, Decided)>),
 }
 
@@ -73,6 +78,8 @@ pub struct Answer {
     listener: Option<Listener>,
     cap: Option<CapWatch>,
     payment: Payment,
+    /// What an open one has cost, if its refund ticket has come and cannot be saved.
+    unsaved: Option<Box<Receipt>>,
     /// From the reply's head.
     remarks: Remarks,
     /// The gateway had all of the reply before it sent any, so the refund ticket is close behind.
@@ -82,7 +89,10 @@ pub struct Answer {
     is_read: bool,
     is_a_models: bool,
     /// Its model may do more than answer, as when the backend runs a tool.
-    pub(crate) may_act: bool,
+    may_act: bool,
+    /// Until the body has been given out, if a repeat could collect it.
+    record: Option<Box<Record>>,
+    is_collected: bool,
     /// Keeps the lane of a paid call until its refund is saved.
     lease: Option<WhileRead>,
 }
@@ -99,6 +109,29 @@ fn says_estimated(fields: &HeaderMap) -> bool {
 
 impl Answer {
     pub(crate) async fn new(wallet: &Wallet, reply: Reply, sent: Option<Sent>) -> Self {
+        Self::with(wallet, reply, sent.map_or(Payment::Free, Payment::Open), None).await
+    }
+
+    pub(super) async fn paid(
+        wallet: &Wallet,
+        reply: Reply,
+        sent: Sent,
+        record: Option<Record>,
+    ) -> Self {
+        Self::with(wallet, reply, Payment::Open(sent), record).await
+    }
+
+    /// One that an earlier try has paid for.
+    pub(super) async fn collected(
+        wallet: &Wallet,
+        reply: Reply,
+        bill: Option<Bill>,
+        record: Record,
+    ) -> Self {
+        Self::with(wallet, reply, Payment::Earlier((bill, None).into()), Some(record)).await
+    }
+
+    async fn with(wallet: &Wallet, reply: Reply, payment: Payment, record: Option<Record>) -> Self {
         let said = |name| reply.head.headers.get(name).map(|value| value.as_bytes());
         let mut answer = Self {
             remarks: Remarks {
@@ -125,8 +158,11 @@ impl Answer {
             listener: None,
             is_read: false,
             is_a_models: false,
-            may_act: false,
-            payment: sent.map_or(Payment::Free, Payment::Open),
+            may_act: true,
+            record: record.map(Box::new),
+            is_collected: matches!(payment, Payment::Earlier(_)),
+            payment,
+            unsaved: None,
             lease: None,
         };
         answer.offered(ticket_in(&answer.headers)).await;
@@ -134,7 +170,12 @@ impl Answer {
     }
 
     /// For a paid call, on a route for models or another.
-    pub(crate) fn holding(mut self, lease: Held, is_a_models: bool) -> Self {
+    pub(super) fn of_a_call(self, is_a_models: bool, may_act: bool) -> Self {
+        Self { is_a_models, may_act, ..self }
+    }
+
+    /// For one that has just been paid for.
+    pub(super) fn holding(mut self, lease: Held) -> Self {
         let is_open = matches!(self.payment, Payment::Open(_));
         // Its call is not settled before all of it has left the gateway, so a document that is not
         // read yet would keep its lane from the app's next call.
@@ -144,12 +185,12 @@ impl Answer {
         let lease = match &self.payment {
             // A model's answer is settled only at its end.
             Payment::Open(sent) => {
-                let spent = (!is_a_models).then(|| (self.wallet.clone(), sent.claim.epoch));
+                let spent = (!self.is_a_models).then(|| (self.wallet.clone(), sent.claim.epoch));
                 Some(WhileRead::new(lease, spent))
             }
             _ => None,
         };
-        Self { is_a_models, lease, ..self }
+        Self { lease, ..self }
     }
 
     /// Takes the body from the network whether or not it is read, since a backend may not wait.
@@ -203,10 +244,14 @@ impl Answer {
         self.lease.iter().for_each(|lease| lease.set_awaited(true));
         let chunk = self.restored_piece().await;
         self.lease.iter().for_each(|lease| lease.set_awaited(false));
-        let chunk = chunk?;
+        let chunk = match chunk {
+            Ok(chunk) => chunk,
+            Err(cause) => return Err(Box::pin(self.lose(cause)).await),
+        };
         // Only a restorer holds anything back for the end.
         let is_last = self.start.is_empty() && self.has_arrived() && self.restorer.is_none();
         self.is_read = chunk.is_none() || is_last;
+        self.is_read.then(|| self.close_the_record());
         let is_events = is_event_stream(&self.headers);
         if let Some(listener) = self.listener.as_mut().filter(|_| chunk.is_some()) {
             listener.hear(chunk.as_deref(), is_events);
@@ -215,6 +260,22 @@ impl Answer {
             listener.hear(None, is_events);
         }
         Ok(chunk)
+    }
+
+    /// Leaves an answer that is out of reach to the call's repeat, and has the `cause` of its break say so.
+    async fn lose(&mut self, mut cause: Error) -> Error {
+        if let (Some(record), Error::Interrupted(words)) = (&self.record, &mut cause)
+            && let Some(trail) = record.trail_if_put_off()
+            && record.lose(Some(trail)).await
+        {
+            *words += &format!(". {HOW_TO_COLLECT}");
+        }
+        self.close_the_record();
+        cause
+    }
+
+    fn close_the_record(&mut self) {
+        self.record.take().map(|mut record| record.leave_the_trail());
     }
 
     async fn restored_piece(&mut self) -> Result<Option<Bytes>> {
@@ -266,6 +327,7 @@ impl Answer {
         let Some(body) = &mut self.rest else { return Ok(()) };
         let ticket = match body.frame().await.map_err(Error::Interrupted)? {
             None => {
+                self.remarks = self.remarks();
                 self.start = self.filter.take().map(TicketFilter::finish).unwrap_or_default();
                 self.rest = None;
                 None
@@ -333,6 +395,11 @@ impl Answer {
         matches!(self.payment, Payment::Free)
     }
 
+    /// Whether an earlier try has paid for it.
+    pub(crate) fn is_collected(&self) -> bool {
+        self.is_collected
+    }
+
     #[doc(hidden)]
     pub fn is_a_models_stream(&self) -> bool {
         self.is_a_models && is_event_stream(&self.headers)
@@ -373,7 +440,7 @@ impl Answer {
     pub fn receipt_so_far(&self) -> Option<Receipt> {
         match &self.payment {
             Payment::Done(done) => Some(done.0.clone()),
-            _ => None,
+            _ => self.unsaved.as_deref().cloned(),
         }
     }
 
@@ -407,8 +474,17 @@ impl Answer {
         if self.has_arrived() {
             self.read_ticket().await;
         }
-        self.rest = None;
-        if let Payment::Open(sent) = &self.payment {
+        (self.rest, self.record) = (None, None);
+        if let Payment::Earlier(earlier) = &self.payment
+            && let (Some(bill), offered) = (**earlier).clone()
+        {
+            let stopped = async { Box::pin(self.pursuit.as_ref()?.stop()).await }.await;
+            let ticket = Box::pin(refund_of(&self.wallet, bill, offered.or(stopped))).await?;
+            let balance = self.wallet.home.state.snapshot().await?.history.left();
+            let is_own = ticket.refund.salt == bill.salt;
+            let receipt = self.receipt_for(ticket, bill.reserve, is_own, balance);
+            self.payment = Payment::Done(Box::new((receipt, Decided::default())));
+        } else if let Payment::Open(sent) = &self.payment {
             let sent = sent.clone();
             self.lease.iter().for_each(|lease| lease.set_awaited(true));
             let deadline = after(now(), limits::SETTLE_TIME);
@@ -434,6 +510,10 @@ impl Answer {
         match std::mem::replace(&mut self.payment, Payment::Free) {
             Payment::Done(done) => Ok(*done),
             Payment::Open(..) => Err(Error::Unsettled),
+            Payment::Earlier(_) => Err(Error::Input(
+                "an earlier release has paid for this answer, and the history has its charge"
+                    .into(),
+            )),
             Payment::Free => Err(Error::Input("a free call has no receipt".into())),
         }
     }
@@ -441,38 +521,53 @@ impl Answer {
     /// A bad ticket must not cost the answer. The real one is fetched when the answer is over.
     async fn offered(&mut self, ticket: Option<RefundTicket>) {
         let Some(ticket) = ticket else { return };
+        if let Payment::Earlier(earlier) = &mut self.payment {
+            return earlier.1 = Some(ticket);
+        }
         if let Err(cause) = self.absorb(ticket).await {
             self.wallet.home.options.say(cause);
         }
     }
 
+    fn remarks(&self) -> Remarks {
+        let Remarks { estimated, tokens } = self.remarks;
+        let Some(stream) = &self.filter else { return self.remarks };
+        Remarks { estimated: estimated || stream.is_estimate, tokens: tokens.or(stream.tokens) }
+    }
+
+    /// Unless the `ticket` `is_own`, another spend has won and this one was free.
+    fn receipt_for(
+        &self,
+        ticket: RefundTicket,
+        reserve: Money,
+        is_own: bool,
+        balance: u64,
+    ) -> Receipt {
+        let Remarks { estimated, tokens } = self.remarks();
+        let charge = reserve.saturating_sub(if is_own { ticket.refund.amount } else { reserve });
+        Receipt { reserve, charge, estimated, tokens, balance, ticket }
+    }
+
     async fn absorb(&mut self, ticket: RefundTicket) -> Result<()> {
         let Payment::Open(sent @ Sent { claim, .. }) = &self.payment else { return Ok(()) };
-        let Remarks { mut estimated, mut tokens } = self.remarks;
-        if let Some(stream) = &self.filter {
-            (estimated, tokens) = (estimated || stream.is_estimate, tokens.or(stream.tokens));
-        }
-        let remarks = Some(Remarks { estimated, tokens });
-        let (settled, funds) = sent.absorb(ticket.clone(), remarks).await?;
-        if settled.own.as_ref().is_some_and(|own| own.purpose.is_call()) {
-            self.wallet.warnings.about_funds(&self.wallet.home, funds, claim.reserve);
-        }
+        let (settled, funds) = sent.absorb(ticket.clone(), Some(self.remarks())).await?;
+        let is_a_calls = settled.own.as_ref().is_some_and(|own| own.purpose.is_call());
         // A call that has started at its home is free if another spend of its ticket wins the spread shard (H5).
-        let is_own = ticket.refund.salt == claim.salt
-            || settled.own.as_ref().is_some_and(|own| own.purpose.is_call());
-        let refunded = if is_own { ticket.refund.amount } else { claim.reserve };
-        let charge = claim.reserve.saturating_sub(refunded);
-        self.payment = Payment::Done(Box::new((
-            Receipt {
-                reserve: claim.reserve,
-                charge,
-                estimated,
-                tokens,
-                balance: funds.left,
-                ticket,
-            },
-            settled,
-        )));
+        let is_own = ticket.refund.salt == claim.salt || is_a_calls;
+        let mut receipt = self.receipt_for(ticket, claim.reserve, is_own, 0);
+        let funds = match funds {
+            Ok(funds) => funds,
+            Err(cause) => {
+                let left = self.wallet.home.state.snapshot().await?.history.left();
+                receipt.balance = left.saturating_sub(receipt.charge.nanos());
+                self.unsaved = Some(receipt.into());
+                return Err(cause);
+            }
+        };
+        is_a_calls
+            .then(|| self.wallet.warnings.about_funds(&self.wallet.home, funds, claim.reserve));
+        receipt.balance = funds.left;
+        self.payment = Payment::Done(Box::new((receipt, settled)));
         self.lease = None;
         self.let_off_if_unpaid();
         self.pursuit.iter().for_each(Pursuit::settled);

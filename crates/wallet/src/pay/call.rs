@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use quietmeter_client::resume::Whereabouts;
+use quietmeter_client::trail::Trail;
 use quietmeter_meter::{Api, Kind, PriceTable, Quote};
-use quietmeter_protocol::{Element, Money, Spend};
+use quietmeter_protocol::{Element, Money, Salt, Spend};
 use quietmeter_wallet_core::delivery::{Call, Move, Verdict};
 use quietmeter_wallet_core::error::{Error, Result, Shortfall};
 use quietmeter_wallet_core::money::Purpose;
@@ -17,9 +19,9 @@ use super::deliver::{IfRunning, Outcome, offer_with};
 use super::money::{self, Decided, Found, Held, Need, Search, Signed, Totals};
 use super::once::{Caller, Guest, close};
 use super::patience::Patience;
+use super::record::Record;
 use super::settlement::says_unrun;
 use super::tabs::Room;
-use crate::disk::claim_checks::ClaimCheck;
 use crate::limits;
 use crate::net::turns::Turn;
 use crate::notes::device::Device;
@@ -40,28 +42,26 @@ pub(crate) async fn get_ready(wallet: &Wallet) -> Result<Arc<PriceTable>> {
     }
 }
 
-/// Makes the moves of a [`Call`] until it has an answer or a verdict.
-pub(crate) async fn pay(
+/// Makes the moves of a [`Call`] until it has an answer or a verdict. With a `record`, its repeat can collect the answer.
+pub(super) async fn pay(
     wallet: &Wallet,
     request: &Request,
     kind: Kind,
     caller: &Caller,
-    check: Option<ClaimCheck>,
+    record: Option<Record>,
 ) -> Result<Answer> {
     let mut payer = Payer::new(wallet, request, caller.guest.clone(), Purpose::Call);
-    payer.check = check;
+    payer.record = record;
     let is_a_models = matches!(kind, Kind::Paid(api) if api.is_for_models());
-    Box::pin(caller.clear(wallet)).await?;
     payer.await_turn(kind).await?;
     let mut held = payer.find_lane().await?;
     let (mut call, mut cause) = (Call::new(payer.only_answers), Error::NoProgress);
-    let mut outcome = payer.offer(&mut held).await;
+    let (mut outcome, mut winner) = (payer.offer(&mut held).await, None);
     loop {
         let next = match outcome {
             Outcome::Answered(reply, sent) => {
-                let mut answer = Answer::new(wallet, reply, Some(sent)).await;
-                answer.may_act = !payer.only_answers;
-                return Ok(answer.holding(held, is_a_models));
+                let answer = Answer::paid(wallet, reply, sent, payer.record).await;
+                return Ok(answer.of_a_call(is_a_models, !payer.only_answers).holding(held));
             }
             Outcome::Settled(settled, delivery) => {
                 let charge = settled.charge_for(payer.digest);
@@ -69,6 +69,7 @@ pub(crate) async fn pay(
                     wallet.home.options.say("the call was cut off and refunded in full");
                 }
                 delivery.inspect(|delivery| call.ended(delivery));
+                winner = settled.own.as_ref().map(|own| own.salt);
                 match payer.is_charged_as_unrun(&settled, held.fee).await {
                     true => call.turned_back(),
                     false if settled.may_hide_a_run && charge.is_none() => call.shut_out(),
@@ -80,6 +81,9 @@ pub(crate) async fn pay(
             Outcome::Failed(failure, _) if call.is_closing() => {
                 cause = if matches!(cause, Error::NoProgress) { failure } else { cause };
                 call.failed(false)
+            }
+            Outcome::Failed(Error::Unsettled, _) if payer.lose().await => {
+                return Err(Error::Uncollected);
             }
             // This says itself that the call may have been charged.
             Outcome::Failed(Error::Unsettled, _) => return Err(Error::Unsettled),
@@ -102,14 +106,24 @@ pub(crate) async fn pay(
             Move::SameTicket => payer.offer_again(&mut held).await,
             Move::Close => close(&mut held, &mut payer.patience).await,
             Move::Report(Verdict::NotRun) => return Err(cause),
+            Move::Report(Verdict::Ran(_)) if payer.may_be_kept(winner) && payer.lose().await => {
+                return Err(Error::Uncollected);
+            }
             Move::Report(Verdict::Ran(charge)) => return Err(Error::AnswerLost(charge)),
             Move::Report(Verdict::Refunded) => return Err(Error::MayHaveRun),
             Move::Report(Verdict::Refused) => {
-                let may_retry =
-                    caller.may_retry(wallet, call.refused()).await && cause.is_transient();
-                return Err(if may_retry { cause } else { Error::InDoubt(Box::new(cause)) });
+                let stubs = payer.record.as_ref().map(Record::stubs).unwrap_or_default();
+                let may_retry = caller.may_retry(wallet, call.refused(), stubs).await;
+                if may_retry && cause.is_transient() {
+                    return Err(cause);
+                }
+                payer.lose().await;
+                return Err(Error::InDoubt(Box::new(cause)));
             }
-            Move::Report(Verdict::InDoubt) => return Err(Error::InDoubt(Box::new(cause))),
+            Move::Report(Verdict::InDoubt) => {
+                payer.lose().await;
+                return Err(Error::InDoubt(Box::new(cause)));
+            }
             Move::Report(Verdict::KeptFailing) => return Err(Error::NoProgress),
         };
     }
@@ -135,7 +149,9 @@ struct Payer<'a> {
     wallet: &'a Wallet,
     request: Request,
     guest: Option<Guest>,
-    check: Option<ClaimCheck>,
+    record: Option<Record>,
+    /// That of its last spend which brought no answer.
+    trail: Option<Trail>,
     /// What its quote says.
     only_answers: bool,
     digest: Element,
@@ -156,7 +172,8 @@ impl<'a> Payer<'a> {
             wallet,
             request,
             guest,
-            check: None,
+            record: None,
+            trail: None,
             only_answers: false,
             digest,
             purpose,
@@ -179,8 +196,29 @@ impl<'a> Payer<'a> {
         self.patience.has_met_a_home |= matches!(&signed, Ok(Some(it)) if it.region.is_some());
         let signed = signed.map(|it| it.map(|it| Signed { room: self.room.clone(), ..it }));
         let turn = self.turn.as_ref().filter(|it| !it.is_used());
-        let check = self.check.clone();
-        offer_with(signed, held.fee, self.guest.as_ref(), IfRunning::Wait, check, turn).await
+        let (guest, record) =
+            (self.guest.as_ref(), self.record.as_mut().map(|it| (it, self.only_answers)));
+        let outcome = offer_with(signed, held.fee, guest, IfRunning::Wait, record, turn).await;
+        if !matches!(outcome, Outcome::Answered(..)) {
+            self.trail =
+                self.record.as_mut().and_then(Record::leave_the_trail).or(self.trail.take());
+        }
+        outcome
+    }
+
+    /// Leaves the answer to the call's repeat, if that can be done.
+    async fn lose(&self) -> bool {
+        let Some(record) = &self.record else { return false };
+        record.lose(self.trail.as_ref()).await
+    }
+
+    /// Whether a gateway may still have the answer of the spend that was charged, which has the salt of the `winner`.
+    fn may_be_kept(&mut self, winner: Option<Salt>) -> bool {
+        let Some((record, winner)) = self.record.as_mut().zip(winner) else { return false };
+        let is_gone =
+            |it: &Trail| matches!(it.whereabouts(), Whereabouts::Gone | Whereabouts::Nowhere);
+        record.won_by(winner)
+            && !self.trail.as_ref().is_some_and(|it| record.is_on(it) && is_gone(it))
     }
 
     /// Whether the ticket says that the caller had left before any backend was called: the charge is

@@ -5,26 +5,20 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use quietmeter_client::courier::Spender;
 use quietmeter_client::net::gateways::Sought;
-use quietmeter_client::pursuit::{Client, Cloakroom, Payment};
+use quietmeter_client::pursuit::{Client, Payment};
 use quietmeter_client::{Error, Result};
 use quietmeter_protocol::quoted::Rates;
-use quietmeter_protocol::{Epoch, Money, RefundTicket, Resume};
+use quietmeter_protocol::{Epoch, Money, RefundTicket};
 use quietmeter_wallet_core::request::Request;
 
 use super::money::{Sent, Signed};
 use super::once::Guest;
 use super::settlement::says_unrun;
-use crate::disk::claim_checks::{self, ClaimCheck};
-use crate::home::Home;
 use crate::wallet::Wallet;
 
 impl Wallet {
     pub(crate) fn client(&self) -> Client {
         Client { gateways: self.home.gateways.clone(), pursuits: self.pursuits.clone() }
-    }
-
-    pub(crate) fn cloakroom(&self, check: ClaimCheck) -> Box<dyn Cloakroom> {
-        Box::new(Checked(self.home.clone(), check))
     }
 }
 
@@ -87,15 +81,5 @@ impl Payment for Paid {
     fn settled(&self, ticket: RefundTicket) -> BoxFuture<'_, ()> {
         // Whoever next needs the lane looks the ticket up if this fails.
         Box::pin(async { drop(self.sent.absorb(ticket, None).await) })
-    }
-}
-
-struct Checked(Home, ClaimCheck);
-
-impl Cloakroom for Checked {
-    fn keep(&self, left: Resume) -> BoxFuture<'_, bool> {
-        let (files, check) = (self.0.files.clone(), self.1.clone());
-        let save = move |_: &_| (claim_checks::sweep(&files), check.save(left)).1;
-        Box::pin(async move { self.0.state.look(save).await.is_ok() })
     }
 }

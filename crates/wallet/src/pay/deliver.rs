@@ -13,8 +13,8 @@ use super::answer::Answer;
 use super::client::{Paid, Spending};
 use super::money::{Decided, Sent, Signed};
 use super::once::Guest;
+use super::record::Record;
 use crate::clock::now;
-use crate::disk::claim_checks::ClaimCheck;
 use crate::net::turns::Turn;
 use crate::wallet::Wallet;
 
@@ -48,13 +48,14 @@ pub(crate) async fn offer(
     offer_with(signed, fee, guest, if_running, None, None).await
 }
 
-/// The same. With a `check`, a long outage leaves the answer to the call's repeat.
+/// The same. With a `record`, a long outage leaves the answer to the call's repeat. It comes with whether a second run
+/// does no harm.
 pub(crate) async fn offer_with(
     signed: Result<Option<Signed<'_>>>,
     fee: Money,
     guest: Option<&Guest>,
     if_running: IfRunning,
-    check: Option<ClaimCheck>,
+    record: Option<(&mut Record, bool)>,
     turn: Option<&Turn>,
 ) -> Outcome {
     let signed = match signed {
@@ -76,10 +77,11 @@ pub(crate) async fn offer_with(
     };
     let paid =
         Paid { wallet: wallet.clone(), sent: sent.clone(), base_fee: fee, region: region.clone() };
-    let check = check.map(|check| wallet.cloakroom(check));
-    let pursuit = Pursuit::paid(&wallet.client(), paid, parcel.is_a_call, check);
+    let pursuit = Pursuit::paid(&wallet.client(), paid, parcel.is_a_call);
+    let stub = record.map(|(record, may_repeat)| record.spends(sent, pursuit.trail(), may_repeat));
+    let guest = guest.map(|guest| guest.spending(stub));
     let (spender, delivery) =
-        (Spending(&signed, guest), Delivery::new(sent.ticket, sent.claim.salt, now()));
+        (Spending(&signed, guest.as_ref()), Delivery::new(sent.ticket, sent.claim.salt, now()));
     let (ending, delivery) =
         Courier::new(&wallet.home.gateways, spender, parcel, delivery, pursuit).deliver().await;
     let decided = match ending {

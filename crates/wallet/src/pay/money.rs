@@ -161,7 +161,8 @@ impl Signed<'_> {
 
     /// Takes in the refund ticket that a gateway has given in place of an answer.
     pub async fn was_spent(&self, ticket: RefundTicket) -> Result<Decided> {
-        Ok(self.sent.absorb(ticket, Some(Remarks::default())).await?.0)
+        let (decided, saved) = self.sent.absorb(ticket, Some(Remarks::default())).await?;
+        saved.map(|_| decided)
     }
 }
 
@@ -193,16 +194,16 @@ impl Sent {
     }
 
     /// Checks a refund ticket, and saves it together with its entry in the history. There are `remarks` if the
-    /// ticket has come in reply to this very spend.
+    /// ticket has come in reply to this very spend. The inner error says that a sound one could not be saved.
     pub async fn absorb(
         &self,
         ticket: RefundTicket,
         remarks: Option<Remarks>,
-    ) -> Result<(Decided, Funds)> {
+    ) -> Result<(Decided, Result<Funds>)> {
         let spent = (self.ticket, self.claim.nullifier, self.generation.unwrap_or(0));
         let remarks = remarks.filter(|_| ticket.refund.salt == self.claim.salt);
         let (spent, saved) = self.job.settle(spent, (ticket, None), remarks).await?;
-        Ok((spent.map(Decided::from).unwrap_or_default(), saved.await?))
+        Ok((spent.map(Decided::from).unwrap_or_default(), saved.await))
     }
 
     /// Takes in a gateway's word that its ticket was paid out. `None` if that word proves nothing.

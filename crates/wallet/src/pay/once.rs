@@ -4,7 +4,6 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::Code;
@@ -12,7 +11,8 @@ use quietmeter_protocol::{Element, Salt};
 use quietmeter_wallet_core::elapsed;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::limits::CUT_MEMORY;
-use quietmeter_wallet_core::once::{Asker, Effect, Input, Loss, Once, Spends, Visit};
+use quietmeter_wallet_core::once::{Asker, Bill, Effect, Input, Loss, Once, Spends, Stub, Visit};
+use quietmeter_wallet_core::request::Likeness;
 use quietmeter_wallet_core::stored::State;
 use sha2::{Digest, Sha256};
 
@@ -20,10 +20,10 @@ use super::deliver::Outcome;
 use super::money::Held;
 use super::patience::Patience;
 use crate::clock::now;
-use crate::disk::claim_checks::{self, ClaimCheck};
-use crate::disk::old_calls;
 use crate::disk::rolls::{self, RollFile};
+use crate::disk::{old_calls, old_losses};
 use crate::home::Home;
+use crate::net::gateways::{Found, Sought};
 use crate::notes::goals;
 use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
@@ -47,9 +47,11 @@ pub struct Host {
 #[derive(Clone)]
 pub struct Guest {
     host: Arc<Host>,
-    visit: Visit,
-    likeness: Element,
+    pub(crate) visit: Visit,
+    pub(crate) likeness: Likeness,
     step: Option<Element>,
+    /// That of the spend that is being made, if its repeat could collect its answer.
+    stub: Option<Stub>,
     /// A second run does no harm, as with a model, which only answers.
     pub(super) may_repeat: bool,
 }
@@ -75,13 +77,13 @@ impl Host {
 
     pub fn receive(
         self: &Arc<Self>,
-        likeness: Element,
+        likeness: Likeness,
         step: Option<Element>,
         may_repeat: bool,
     ) -> Stay {
         let (proxy, number) = (self.roll.proxy, self.roll.arrive());
         let visit = Visit { proxy, number, has_heirs: self.has_heirs };
-        let guest = Guest { host: self.clone(), visit, likeness, step, may_repeat };
+        let guest = Guest { host: self.clone(), visit, likeness, step, stub: None, may_repeat };
         Stay { guest, is_known_to_end: true }
     }
 
@@ -103,7 +105,7 @@ impl Host {
         let sweep = move |state: &Arc<State>| {
             rolls::sweep(&files, &state.once);
             old_calls::sweep(&files);
-            claim_checks::sweep(&files);
+            old_losses::sweep(&files);
             Ok(())
         };
         self.home.state.look(sweep).await
@@ -129,23 +131,30 @@ impl Host {
 }
 
 impl Guest {
+    pub(super) fn spending(&self, stub: Option<Stub>) -> Self {
+        Self { stub, ..self.clone() }
+    }
+
     /// Call in the change that saves the spend.
     pub(crate) fn spends(&self, once: &mut Once, ticket: TicketId, salt: Salt) -> Result<()> {
-        let Self { ref host, visit, likeness, step, may_repeat } = *self;
         self.call_the_rolls(once)?;
-        host.has_spent.store(true, Relaxed);
-        let spends = Spends { ticket, salts: vec![salt], may_repeat };
-        once.handle(now(), Input::Spends { visit, likeness, step, spends });
+        self.host.has_spent.store(true, Relaxed);
+        let spends = Spends { ticket, salts: vec![salt], may_repeat: self.may_repeat };
+        once.handle(now(), Input::Spends(self.as_a_caller().asker(), spends, self.stub));
         Ok(())
     }
 
-    /// Fails if it repeats a call that this proxy has cut, and whose answer it cannot collect (U8). It asks a
-    /// gateway only if that call may never have run (U7).
+    /// Before its request has been made ready to send.
+    fn as_a_caller(&self) -> Caller {
+        Caller { guest: Some(self.clone()), likeness: self.likeness, digest: self.likeness.own }
+    }
+
+    /// Fails if it repeats a call that this proxy has cut. It asks a gateway only if that call may never have run (U7).
     pub async fn check_for_a_cut(&self, wallet: &Wallet) -> Result<()> {
-        let caller = Caller { guest: Some(self.clone()), digest: self.likeness };
-        if !self.host.roll.has_cuts() || caller.claim_check(wallet, Duration::ZERO).is_there() {
+        if !self.host.roll.has_cuts() {
             return Ok(());
         }
+        let caller = self.as_a_caller();
         if elapsed(self.host.doubted_at.load(Relaxed), now()) < CUT_MEMORY
             && let Some(ticket) =
                 wallet.home.state.snapshot().await?.once.undecided_loss(&caller.asker())
@@ -157,7 +166,7 @@ impl Guest {
             )
             .await;
         }
-        caller.ask(wallet).await.map(drop)
+        caller.ask(wallet, false).await.map(drop)
     }
 
     /// Call before the app hears of a loss by this `cause`.
@@ -172,15 +181,25 @@ impl Guest {
 
     /// What the next step is known by, if its reply is a redirect.
     pub fn next_step(&self) -> Element {
-        let own = self.step.unwrap_or(self.likeness);
+        let own = self.step.unwrap_or(self.likeness.own);
         Element::truncating(
             Sha256::new_with_prefix("next step").chain_update(own.as_bytes()).finalize().into(),
         )
     }
 
-    /// Call before the app hears that its answer is lost.
+    /// Call before the app hears that its answer is lost for good.
     pub fn cut(&self) {
         self.host.roll.change(|roll| roll.cut(self.visit.number, now()));
+    }
+
+    /// Call before the app hears that its repeat is to collect its answer. That holds even if the state cannot be saved.
+    pub(super) fn lose(&self) {
+        self.host.roll.change(|roll| roll.lose(self.visit.number));
+    }
+
+    /// Call once the state has that.
+    pub(super) fn forget_loss(&self) {
+        self.host.roll.change(|roll| roll.forget_loss(self.visit.number));
     }
 
     fn call_the_rolls(&self, once: &mut Once) -> Result<()> {
@@ -213,28 +232,49 @@ impl Drop for Stay {
     }
 }
 
+/// The stay of a caller that has no proxy, on a roll of its own. It needs one only while it collects an answer.
+pub(super) struct LoneStay(Wallet, Option<Stay>);
+
+impl LoneStay {
+    pub fn begin(wallet: &Wallet, caller: &mut Caller) -> Self {
+        let stay = Host::new(wallet, false, false).receive(caller.likeness, None, false);
+        caller.guest = Some(stay.guest.clone());
+        Self(wallet.clone(), Some(stay))
+    }
+}
+
+impl Drop for LoneStay {
+    fn drop(&mut self) {
+        let Some(host) = self.1.take().map(|stay| stay.guest.host.clone()) else { return };
+        host.close();
+        // The roll has it all meanwhile, and whoever next needs that reads it.
+        if tokio::runtime::Handle::try_current().is_ok() {
+            self.0.pursuits.spawn(async move { drop(host.take_over().await) });
+        }
+    }
+}
+
 /// A request that is to be paid for, and the app behind it if it came through a proxy.
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub guest: Option<Guest>,
+    pub likeness: Likeness,
     /// See [`Asker::digest`].
     pub digest: Element,
 }
 
 impl Caller {
-    fn asker(&self) -> Asker {
-        let (guest, digest) = (self.guest.as_ref(), self.digest);
+    pub(super) fn asker(&self) -> Asker {
+        let guest = self.guest.as_ref();
         Asker {
-            likeness: guest.map_or(digest, |it| it.likeness),
+            likeness: self.likeness.own,
+            old_likeness: self.likeness.old,
             step: guest.and_then(|it| it.step),
-            digest,
+            digest: self.digest,
+            is_named: self.likeness.is_named,
             visit: guest.map(|it| it.visit),
             inherits: guest.is_some_and(|it| it.host.inherits),
         }
-    }
-
-    pub fn claim_check(&self, wallet: &Wallet, life: Duration) -> ClaimCheck {
-        ClaimCheck::of(&wallet.home.files, self.asker().likeness, life)
     }
 
     fn judge(&self, once: &mut Once) -> Result<Effect> {
@@ -242,51 +282,121 @@ impl Caller {
         Ok(once.handle(now(), Input::Asks(self.asker())).expect("a request is always judged"))
     }
 
-    /// Fails if the request repeats a call whose answer was lost, or else names a ticket that must be
-    /// decided first. It asks no gateway, and only a refusal writes anything.
-    pub async fn ask(&self, wallet: &Wallet) -> Result<Option<TicketId>> {
+    /// Fails if the request repeats a call whose answer was lost for good. It asks no gateway. Only a refusal writes
+    /// anything, or the taking of a lost call if it `may_take` one.
+    pub async fn ask(&self, wallet: &Wallet, may_take: bool) -> Result<Effect> {
         let (state, own) = (&wallet.home.state, self.clone());
         // Most requests repeat nothing, and need not wait for a write that is under way.
         if !state.snapshot().await?.once.knows(&self.asker()) {
-            return Ok(None);
+            return Ok(Effect::Pay);
         }
+        let is_saved = move |effect| match effect {
+            Effect::Collect => may_take,
+            effect => matches!(effect, Effect::Refuse(_)),
+        };
         let mut effect = state.look(move |state| own.judge(&mut state.once.clone())).await?;
-        if let Effect::Refuse(_) = effect {
+        if is_saved(effect) {
             let own = self.clone();
-            effect = state.change(move |state| own.judge(&mut state.once)).await?;
+            let judge = move |state: &mut State| {
+                let mut once = state.once.clone();
+                let effect = own.judge(&mut once)?;
+                is_saved(effect).then(|| state.once = once);
+                Ok(effect)
+            };
+            let saved = state.change(judge);
+            effect = if effect == Effect::Collect {
+                self.keeping_its_call(saved).await
+            } else {
+                saved.await
+            }?;
         }
-        match effect {
-            Effect::Pay => Ok(None),
-            Effect::Decide(ticket) => Ok(Some(ticket)),
-            Effect::Refuse(Loss::Known) => Err(Error::Repeated),
-            Effect::Refuse(Loss::Charged(charge)) => Err(Error::AnswerLost(charge)),
-            Effect::Refuse(Loss::MayHaveRun) => Err(Error::MayHaveRun),
-        }
+        unless_refused(effect)
     }
 
-    /// Returns once the request may be paid for.
-    pub async fn clear(&self, wallet: &Wallet) -> Result<()> {
+    /// Does `work` on a lost call that it takes or has taken. If its app leaves meanwhile, that call stays lost.
+    pub(super) async fn keeping_its_call<T>(&self, work: impl Future<Output = T>) -> T {
+        struct Unfinished<'a>(Option<&'a Guest>);
+        impl Drop for Unfinished<'_> {
+            fn drop(&mut self) {
+                self.0.inspect(|guest| guest.lose());
+            }
+        }
+        let mut unfinished = Unfinished(self.guest.as_ref());
+        let done = work.await;
+        unfinished.0.take();
+        done
+    }
+
+    /// Returns once the request may be paid for, or has an answer to collect.
+    pub async fn clear(&self, wallet: &Wallet) -> Result<Effect> {
         let (began, mut patience) = (Instant::now(), Patience::default());
-        while let Some(ticket) = self.ask(wallet).await? {
+        loop {
+            let ticket = match self.ask(wallet, self.guest.is_some()).await? {
+                Effect::Decide(ticket) => ticket,
+                effect => return Ok(effect),
+            };
             if began.elapsed() > limits::RETRY_TIME {
                 return Err(still_open());
             }
-            decide(wallet, ticket, &mut patience).await?;
+            let runs_on = async {
+                sleep(limits::RETRY_TIME.saturating_sub(began.elapsed())).await;
+                self.is_running(wallet, ticket).await.ok().filter(|it| *it)
+            };
+            tokio::select! {
+                decided = decide(wallet, ticket, &mut patience) => decided.map(drop)?,
+                Some(_) = runs_on => {}
+            }
         }
-        Ok(())
+    }
+
+    /// Whether the call that has `ticket` is still running, and has now been left to its repeat. It may run for long.
+    async fn is_running(&self, wallet: &Wallet, ticket: TicketId) -> Result<bool> {
+        let (home, guest) = (&wallet.home, self.guest.clone());
+        let with_the_rolls =
+            move |once: &mut Once| guest.iter().try_for_each(|it| it.call_the_rolls(once));
+        let call = with_the_rolls.clone();
+        let find = move |state: &Arc<State>| {
+            let mut once = state.once.clone();
+            call(&mut once).map(|()| once.bill_of(ticket))
+        };
+        let bill = home.state.look(find).await?;
+        let Some(Bill { nullifier, generation, epoch, .. }) = bill else { return Ok(false) };
+        let found = home
+            .gateways
+            .look_up(Sought { nullifier, generation }, (epoch.saturating_sub(1), epoch));
+        if !matches!(found.await, Ok(Found::InProgress)) {
+            return Ok(false);
+        }
+        let note = move |state: &mut State| {
+            with_the_rolls(&mut state.once)?;
+            state.once.handle(now(), Input::StillRunning(ticket));
+            Ok(true)
+        };
+        home.state.change(note).await
     }
 
     /// Whether the app may be told to try again, though a relay could still deliver `spends`.
-    pub async fn may_retry(&self, wallet: &Wallet, spends: Spends) -> bool {
+    pub async fn may_retry(&self, wallet: &Wallet, spends: Spends, stubs: Vec<Stub>) -> bool {
         let (asker, home) = (self.asker(), wallet.home.clone());
         let note = move |state: &mut State| {
             // Another process may have taken the lane over, and the decision with it.
             let is_open = goals::is_next(&home, state, spends.ticket)?;
             let is_noted = is_open && state.once.has_room_for_a_refusal();
-            is_noted.then(|| state.once.handle(now(), Input::Refused(asker, spends)));
+            is_noted.then(|| state.once.handle(now(), Input::Refused(asker, spends, stubs)));
             Ok(is_noted)
         };
         wallet.home.state.change(note).await.unwrap_or(false)
+    }
+}
+
+/// An error, if the effect is one that the app must hear of.
+pub(super) fn unless_refused(effect: Effect) -> Result<Effect> {
+    match effect {
+        Effect::Defer => Err(Error::Uncollected),
+        Effect::Refuse(Loss::Known) => Err(Error::Repeated),
+        Effect::Refuse(Loss::Charged(charge)) => Err(Error::AnswerLost(charge)),
+        Effect::Refuse(Loss::MayHaveRun) => Err(Error::MayHaveRun),
+        effect => Ok(effect),
     }
 }
 
@@ -294,14 +404,18 @@ fn still_open() -> Error {
     Error::Unreachable("an earlier spend for this request is still open".into())
 }
 
-/// Takes one step towards a decision on `ticket`.
-async fn decide(wallet: &Wallet, ticket: TicketId, patience: &mut Patience) -> Result<()> {
+/// Takes one step towards a decision on `ticket`. It returns true if the saved state has one.
+pub(super) async fn decide(
+    wallet: &Wallet,
+    ticket: TicketId,
+    patience: &mut Patience,
+) -> Result<bool> {
     // Not every ticket leaves the lanes with a refund: it may have expired, or been paid out.
     let home = wallet.home.clone();
     let is_old = home.state.snapshot().await?.lanes.is_next(ticket);
     if is_old && !import::decide(wallet, ticket).await? {
         sleep(limits::LOOK_AGAIN).await;
-        return Ok(());
+        return Ok(false);
     }
     let has_gone = move |state: &mut State| {
         let has_gone = !goals::is_next(&home, state, ticket)?;
@@ -309,7 +423,7 @@ async fn decide(wallet: &Wallet, ticket: TicketId, patience: &mut Patience) -> R
         Ok(has_gone)
     };
     if wallet.home.state.change(has_gone).await? {
-        return Ok(());
+        return Ok(true);
     }
     let outcome = match Held::of_ticket(wallet, ticket).await? {
         Some(mut held) => close(&mut held, patience).await,
@@ -321,7 +435,7 @@ async fn decide(wallet: &Wallet, ticket: TicketId, patience: &mut Patience) -> R
         Outcome::Overtaken => sleep(limits::RETRY_PAUSE).await,
         Outcome::Settled(..) | Outcome::Answered(..) => {}
     }
-    Ok(())
+    Ok(false)
 }
 
 /// Spends the ticket of a lane on a built-in call, unless some other spend of it gets there first.

@@ -44,6 +44,11 @@ impl Wallet {
         let cap = Cap { name: name.into(), amount: cap, promised: 0.into(), tidied_at: 0.into() };
         Self(self.0.clone(), Some(cap.into()))
     }
+
+    /// That of a [capped](Self::capped) handle, whose lost answers are its own. Others have an empty one.
+    pub(crate) fn caller_name(&self) -> &str {
+        self.1.as_ref().map_or("", |cap| &cap.name)
+    }
 }
 
 impl Room {

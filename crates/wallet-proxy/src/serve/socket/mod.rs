@@ -20,7 +20,7 @@ use quietmeter_meter::limits::EVENT_BYTES;
 use quietmeter_meter::socket::{BETA, BETA_HEADER};
 use quietmeter_protocol::STALL_TIME;
 use quietmeter_wallet::hosting::Desk;
-use quietmeter_wallet::{Wallet, limits};
+use quietmeter_wallet::limits;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::WebSocketStream;
@@ -53,12 +53,9 @@ type Talk =
     Box<dyn for<'a> FnOnce(&'a mut App, &'a CancellationToken) -> BoxFuture<'a, Close> + Send>;
 
 /// Answers a request for a WebSocket.
-pub(super) async fn accept(
-    wallet: &Wallet,
-    desk: &Desk,
-    request: Request<()>,
-) -> Result<Response<Bytes>, Refusal> {
-    let refuse = |cause| Refusal::of(cause, wallet);
+pub(super) async fn accept(desk: Desk, request: Request<()>) -> Result<Response<Bytes>, Refusal> {
+    let wallet = desk.wallet().clone();
+    let refuse = |cause| Refusal::of(cause, &wallet);
     let prices = wallet.known_prices().await.map_err(refuse)?;
     let given = request.uri().path_and_query().map_or("/", |target| target.as_str());
     let sold = [given.to_owned(), format!("/v1{given}")]
@@ -88,7 +85,6 @@ pub(super) async fn accept(
         let session = session.map_err(refuse)?;
         Box::new(move |app, stop| Box::pin(realtime::talk(app, session, stop)))
     } else {
-        let (desk, wallet) = (desk.through(wallet), wallet.clone());
         Box::new(move |app, stop| Box::pin(rpc::talk(app, wallet, desk, target, stop)))
     };
     reply.extensions_mut().insert(Upgrade(Arc::new(Some(talk).into())));
