@@ -225,6 +225,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [What their fixes cost a call](cost-of-fixes.md), timed for all together.
 - [What parking, the backlog and the other fixes cost a call](cost-of-parking-and-keeping.md). Nothing that shows, timed together.
 - [A panic ends one call](confined-panics.md), and not its gateway.
+- [Whose fault a break was](causes.md), and what each cause costs.
+- [Short memory sends an answer to the disk](answers-on-disk.md), and never away.
 - [Settling after delivery](settling-after-delivery.md), so that a lost answer is not charged.
 - [Waybills](waybills.md), by which a gateway knows which answers to keep.
 - [One machine](finality.md) that decides when a charge is final.

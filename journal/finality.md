@@ -62,7 +62,7 @@ We went back to this, to see whether the rest of such a reply can be saved. Each
 | Give money back by a second ticket | The gateway that would sign it is the one that died, and a second ticket can mint |
 | Put no ticket in the head for a caller that takes no trailers | Such a client would get no ticket at all from a program that follows the manual. Our wallets all take trailers |
 
-It stays a known issue, with an expected failure over the rules. Two of these were [later built](last-losses.md).
+It stays a known issue, with an expected failure over the rules. Two of these were [later built](last-losses.md), and the share is now [in the product](causes.md#a-reply-that-is-late) where the length is known.
 
 ## What it costs
 

@@ -36,6 +36,19 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A call that left just before an outage could not be collected](call-that-left-just-before-outage-cannot-be-collected.md)
 - [A collected answer had the first try's JSON-RPC id](collected-answer-has-the-earlier-rpc-id.md)
 - [A date that was put right lost a paid answer](corrected-date-loses-answer-and-pays-twice.md)
+- [A busy gateway threw paid images away, and charged for them](slow-line-at-peak-loses-charged-images.md)
+- [A full gateway dropped bytes that were still on their way](full-gateway-drops-bytes-on-their-way.md)
+- [A full disk made a paused download cost its price](full-gateway-disk-charges-paused-download.md)
+- [A closed line made half a download cost its price](closed-line-makes-broken-download-cost-its-price.md)
+- [A reply that died with its backend's machine cost its price](vanished-server-makes-broken-reply-cost-its-price.md)
+- [A download that broke after an hour cost its whole price](late-break-costs-whole-price.md)
+- [A tool could be charged after a stream that its path names had ended](path-named-session-outlives-its-stream.md)
+- [A full gateway threw finished answers away](full-gateway-throws-finished-answers-away.md)
+- [Calls waited for a dead server beside an idle one](vanished-server-holds-and-charges-unsent-calls.md)
+- [A caller that stalled on purpose got most of a download for the base fee](stalling-caller-gets-download-free.md)
+- [A request that Node.js shed unrun cost the base fee](shed-request-costs-base-fee.md)
+- [Waiting replies outgrew a gateway's memory](waiting-replies-outgrow-gateways-memory.md)
+- [A model's stream was cut when its app paused](paused-models-stream-is-not-read-ahead.md)
 - [Setting the date ahead reset the package's daily cap](date-resets-packages-cap.md)
 - [A delivered call left its answer to the next equal call](delivered-call-leaves-its-answer-to-the-next.md)
 - [Several devices could fund more deposits than a page holds](devices-fund-more-than-a-page-holds.md)

@@ -12,4 +12,4 @@ A false address gains a caller nothing, because nothing runs.
 
 **Cost.** One more round trip between gateways for a priced batch on that transport.
 
-**Left.** A batch is still charged when its server accepts it. One that is sent in parts, beyond the route's `max_batch`, asks no stream. A wallet names no stream once it has seen the end of a session that is named in a path, so only the server can refuse such a call.
+**Two more ways were suspected.** A batch beyond the route's `max_batch` would ask no stream, but MCP refuses such a batch before it is paid for. The other has [its own entry](path-named-session-outlives-its-stream.md).

@@ -1,10 +1,10 @@
 //! Whose fault it is that an answer stops short, and what it then costs. No clock, socket or row is involved.
 //!
-//! | Cause | A reply that is [counted](Progress::Counted) | One at [one price](Progress::Priced) |
-//! |---|---|---|
-//! | The caller | The work done | That price |
-//! | The backend | What has passed | The base fee |
-//! | The gateway | What has passed | The share that was sent |
+//! | Cause | A reply that is [counted](Progress::Counted) | One at [one price](Progress::Priced) | That, once it is [late](Progress::Late) |
+//! |---|---|---|---|
+//! | The caller | The work done | That price | That price |
+//! | The backend | What has passed | The base fee | The share that was sent |
+//! | The gateway | What has passed | The share that was sent | The same |
 //!
 //! A caller can bring the last about, by filling the gateway's disk. So it never makes free what was sent.
 
@@ -30,6 +30,18 @@ pub enum Progress {
     Counted { stopped: Charge, broken: Charge },
     /// Its `price` is for all of it. So many bytes have been `sent`, or wait in its row.
     Priced { price: Charge, sent: u64, length: Option<u64> },
+    /// The same, once its caller could have been drawing it out until the backend gives up: it has run for an hour
+    /// (A8), or has once stood still beyond its spill (A13).
+    Late { price: Charge, sent: u64, length: Option<u64> },
+}
+
+impl Progress {
+    pub fn late_if(self, is_late: bool) -> Self {
+        match self {
+            Self::Priced { price, sent, length } if is_late => Self::Late { price, sent, length },
+            progress => progress,
+        }
+    }
 }
 
 impl Cause {
@@ -37,10 +49,11 @@ impl Cause {
         match (self, progress) {
             (Self::Caller, Progress::Counted { stopped, .. }) => stopped,
             (Self::Backend | Self::Gateway, Progress::Counted { broken, .. }) => broken,
-            (Self::Caller, Progress::Priced { price, .. }) => price,
+            (Self::Caller, Progress::Priced { price, .. } | Progress::Late { price, .. }) => price,
             (Self::Backend, Progress::Priced { .. }) => tariff.failed(),
             // Had over a spill's worth been left, a caller that stood still would have owed it all (A13).
-            (Self::Gateway, Progress::Priced { price, sent, length }) => {
+            (Self::Gateway, Progress::Priced { price, sent, length })
+            | (_, Progress::Late { price, sent, length }) => {
                 share(tariff, price, sent, length.unwrap_or(sent + SPILL_BYTES as u64))
             }
         }
@@ -83,5 +96,12 @@ pub mod tests {
         assert_eq!(sent.map(|it| cents(Cause::Backend, it, Some(1000))), [1; 5]);
         assert_eq!([0, SPILL_BYTES as u64].map(|it| cents(Cause::Gateway, it, None)), [1, 101]);
         assert_eq!(cents(Cause::Gateway, u64::MAX / 2, Some(u64::MAX)), 100);
+    }
+
+    #[test]
+    fn no_break_of_a_late_reply_makes_free_what_was_sent_or_charges_what_was_not() {
+        let late = Progress::Late { price: tariff().abandoned(), sent: 1, length: Some(4) };
+        let cents = |it: Cause| it.cost(&tariff(), late).amount.nanos() / 10_000_000;
+        assert_eq!([Cause::Caller, Cause::Backend, Cause::Gateway].map(cents), [201, 51, 51]);
     }
 }

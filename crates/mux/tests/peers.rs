@@ -775,3 +775,18 @@ fn a_widened_stream_takes_that_much_more_before_it_is_read() {
         assert!(read_all(&mut stream).await == Ok(body));
     });
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_brings_only_its_opening_until_it_is_read() {
+    let (socket, mut server) = server(4096);
+    let (client, driver) = quietmeter_mux::connect_narrowly(socket, SETTINGS, 20_000);
+    tokio::spawn(driver);
+    let (mut asked, mut served) = (client.request(POST, true).unwrap(), server.next().await);
+    served.send_fields(OK, false).unwrap();
+    tokio::spawn(async move { served.send(&vec![0; 1 << 20], true).await });
+    for window in [20_000, 100_000, 100_000] {
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(asked.unread(), window);
+        asked.read(&mut Vec::new()).await.unwrap();
+    }
+}

@@ -51,6 +51,8 @@ pub struct Ids {
     pub(super) listening: Option<Arc<Listening>>,
     /// The stream's, until it has named its session.
     address: Option<HeaderValue>,
+    /// What a call with no session would count under, at the stream's own URL.
+    sessionless: Option<Session>,
 }
 
 impl Ids {
@@ -63,7 +65,8 @@ impl Ids {
         ids.session = is_named.then(|| Session::of(target, header));
         // One that resumes another may have a result to bring, and nothing says so.
         ids.listening = (only_listens && last_event.is_none())
-            .then(|| recent.listen(ids.session.filter(|_| body.is_empty()), None));
+            .then(|| recent.listen(ids.session.filter(|_| body.is_empty()), None, false));
+        ids.sessionless = only_listens.then(|| Session::of(target, None));
         if body.is_empty() {
             let noted = last_event.and_then(|it| recent.key.unmark(it));
             ids.calls =
@@ -87,6 +90,7 @@ impl Ids {
             is_answered_elsewhere: false,
             listening: None,
             address: None,
+            sessionless: None,
         }
     }
 
@@ -166,7 +170,9 @@ impl Ids {
         if name == ENDPOINT && self.session.is_none() {
             self.session = Some(Session::of(&String::from_utf8_lossy(&data), None));
             // The session's calls name this stream from now on.
-            self.listening = Some(self.recent.listen(self.session, self.address.take()));
+            let (address, has_its_own_path) =
+                (self.address.take(), self.session != self.sessionless);
+            self.listening = Some(self.recent.listen(self.session, address, has_its_own_path));
         }
         if event.split_inclusive(|byte| *byte == b'\n').any(|line| line == STOPPING) {
             self.listening.iter().for_each(|it| it.finish());
@@ -400,6 +406,17 @@ mod tests {
         result(&mut own, &charged)?;
         assert!(!listening.is_owed() && !listening.is_idle());
         Ok(())
+    }
+
+    #[test]
+    fn a_session_that_a_path_names_ends_with_its_stream_unless_that_is_the_streams_own() {
+        for (target, is_refused) in [("/messages/s", true), (MCP.target, false)] {
+            let (recent, calls) = (wallet(), Context { target, ..MCP });
+            let own = stream(&recent, MCP, &format!("event: endpoint\ndata: {target}\n\n"));
+            assert!(accepted(&recent, calls, 1).is_ok());
+            drop(own);
+            assert_eq!(accepted(&recent, calls, 2).is_err(), is_refused);
+        }
     }
 
     #[test]

@@ -72,6 +72,8 @@ struct Streams {
     awaited: Vec<(Call, bool)>,
     /// Their gateway is stopping, and the session cannot outlive them.
     are_finishing: bool,
+    /// Nothing else can be meant by the session's name, so it ends with them.
+    are_the_session: bool,
     /// Where other gateways find the newest.
     address: Option<HeaderValue>,
 }
@@ -138,11 +140,13 @@ impl Recent {
         awaited.or_else(sole).cloned()
     }
 
-    /// For a stream that only listens: to `session`, or to nothing that could bring a result.
+    /// For a stream that only listens: to `session`, or to nothing that could bring a result. One that a path names ends
+    /// with the stream only if it `has_its_own_path`, since calls with no session may use the stream's.
     pub(super) fn listen(
         &self,
         session: Option<Session>,
         address: Option<HeaderValue>,
+        has_its_own_path: bool,
     ) -> Arc<Listening> {
         if let Some(session) = session {
             let mut memory = self.memory.lock();
@@ -150,6 +154,7 @@ impl Recent {
             let streams = memory.streams.entry(session).or_default();
             (streams.count, streams.are_finishing) = (streams.count + 1, false);
             streams.address = address;
+            streams.are_the_session = session.is_in_the_query || has_its_own_path;
         }
         Arc::new(Listening { recent: self.clone(), session })
     }
@@ -200,9 +205,9 @@ impl Drop for Listening {
         let own = streams.get_mut(&session).expect("it was counted");
         own.count -= 1;
         if own.count == 0 {
-            streams.remove(&session);
             // Until its server notices, that would still accept a call, which is then charged.
-            session.is_in_the_query.then(|| ended.push_front(session));
+            own.are_the_session.then(|| ended.push_front(session));
+            streams.remove(&session);
             ended.truncate(ENDED_SESSIONS);
         }
     }

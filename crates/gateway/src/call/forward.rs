@@ -16,7 +16,7 @@ use quietmeter_protocol::api::{
 use tokio::task::unconstrained;
 use tokio::time::{sleep_until, timeout, timeout_at};
 
-use super::deadline::overdue;
+use super::deadline::Extent;
 use super::finality::{Event, Failure};
 use super::pump::Metered;
 use super::scatter;
@@ -364,7 +364,9 @@ impl<C: Caller> Forward<'_, C> {
         };
         let refusal =
             Refusal::new(Code::BackendFailed, format!("the backend's reply failed: {fault}"));
-        if fault == Fault::TurnedAway {
+        if fault == Fault::Shed {
+            return self.refuse(refusal, Event::Failed(Failure::Misconfigured), payment).await;
+        } else if fault == Fault::TurnedAway {
             return self
                 .refuse(refusal.worth_a_new_call(), Event::Failed(Failure::Undelivered), payment)
                 .await;
@@ -416,7 +418,7 @@ impl<C: Caller> Forward<'_, C> {
         }
         self.caller.begin(ReplyHead { status, headers, ticket: None }, Ending::Ticket);
         payment.note(Event::Answering(Some(charge)));
-        let overdue = overdue(&payment, false);
+        let overdue = self.overdue(&payment, Extent::Known);
         let cause = match payment.unless_overdue(overdue, self.send_all((body, memory), None)).await
         {
             Ok(()) => self.reads_on_until.map(|_| self.left_by()),

@@ -149,7 +149,7 @@ async fn list_of(
         .collect(
             &mut body,
             limits::MODEL_LIST_BYTES,
-            (&mut holder.memory(), Ahead::Nowhere(Cause::Gateway)),
+            (&mut holder.memory(), Ahead::Nowhere(Cause::Gateway), None),
         )
         .await
         .ok()?;

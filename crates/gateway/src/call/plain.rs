@@ -5,8 +5,9 @@ use quietmeter_meter::{Api, Charge, HangUp, Head, Kind, Label, ReplyMeter};
 use quietmeter_protocol::api::{
     CHARGE_HEADER, Code, ESTIMATE_COMMENT, ESTIMATED, REFUND_COMMENT, REST_COMMENT, UNITS_HEADER,
 };
+use tokio::time::Instant;
 
-use super::deadline::overdue;
+use super::deadline::Extent;
 use super::finality::Event;
 use super::forward::{Expected, Forward, Stop, counted, length_header};
 use super::settle::Payment;
@@ -101,7 +102,7 @@ impl<C: Caller> Forward<'_, C> {
             _ => 1,
         };
         let (mut body, mut memory) = (Vec::new(), self.holder.memory());
-        let collected = answer.collect(&mut body, enough, (&mut memory, self.ahead()));
+        let collected = answer.collect(&mut body, enough, (&mut memory, self.ahead(), payment.jam));
         if let Err(stop) = self.attend(collected, tariff.on_hang_up()).await {
             drop((body, memory));
             return match stop {
@@ -196,7 +197,12 @@ impl<C: Caller> Forward<'_, C> {
         let mut memory = self.holder.memory();
         let (mut last_byte, mut bytes) = (None, held.len());
         payment.note(Event::Answering(shape.known));
-        let mut overdue = Box::pin(overdue(&payment, shape.is_events));
+        let extent = match shape.length {
+            _ if shape.is_events => Extent::Feed,
+            Some(_) => Extent::Known,
+            None => Extent::Unknown,
+        };
+        let (mut overdue, began) = (Box::pin(self.overdue(&payment, extent)), Instant::now());
         let stop = loop {
             last_byte = held.last().copied().or(last_byte);
             memory.set(counted(held.capacity(), &answer));
@@ -248,6 +254,7 @@ impl<C: Caller> Forward<'_, C> {
             true => self.units_trailer(&mut answer).await,
             false => Some(None),
         };
+        let is_late = began.elapsed() >= limits::DOWNLOAD_TIME || answer.was_held_up();
         let cause = match stop {
             Some(Stop::HungUp) => Some(self.cancel(answer).await),
             Some(Stop::Backend(fault)) => Some((answer.blame(fault), drop(answer)).0),
@@ -261,9 +268,11 @@ impl<C: Caller> Forward<'_, C> {
         let charge = match (cause, trailer) {
             (None, Some(trailer)) => meter.ended(trailer.as_deref()),
             (None, None) => meter.broken(),
-            (Some(cause), _) if shape.is_json || shape.is_short || shape.known.is_some() => {
-                cause.cost(&tariff, self.progress(meter.stopped(), bytes, shape.length))
-            }
+            (Some(cause), _) if shape.is_json || shape.is_short || shape.known.is_some() => cause
+                .cost(
+                    &tariff,
+                    self.progress(meter.stopped(), bytes, shape.length).late_if(is_late),
+                ),
             (Some(cause), _) => cause.cost(
                 &tariff,
                 Progress::Counted { stopped: meter.stopped(), broken: meter.broken() },

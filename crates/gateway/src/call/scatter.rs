@@ -148,7 +148,7 @@ impl<C: Caller> Forward<'_, C> {
         let mut spares = 0..pool.spares_for(request.wanted);
         let (answer, mut body) = loop {
             let sent = self.send(pool, request, payment).await.map_err(Miss::Unsent)?;
-            let (mut body, memory) = (Vec::new(), (&mut *memory, self.ahead()));
+            let (mut body, memory) = (Vec::new(), (&mut *memory, self.ahead(), payment.jam));
             let read = |sent: Sent| async move {
                 let mut answer = sent.answer(true, &request.reply_headers).await?;
                 answer.collect(&mut body, usize::MAX, memory).await.map(|()| (answer, body))

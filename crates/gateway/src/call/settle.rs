@@ -11,6 +11,7 @@ use super::Context;
 use super::finality::{Event, Finality, Step};
 use super::forward::Forward;
 use crate::exchange::Caller;
+use crate::load::budget::Jam;
 use crate::load::holder::Holder;
 use crate::rows::{Receipt, Sequel};
 use crate::takings::Till;
@@ -27,6 +28,8 @@ pub struct Payment<'a> {
     ticket: Ticket,
     /// If the call has a row.
     pub receipt: Option<Receipt>,
+    /// That of its sort of call, unless it is free.
+    pub jam: Option<&'a Jam>,
     /// Who settles it once its request has been sent, if not the call itself.
     pub keeper: Option<mpsc::UnboundedSender<Order<'a>>>,
 }
@@ -60,6 +63,7 @@ impl<'a> Payment<'a> {
             finality,
             ticket,
             receipt: None,
+            jam: None,
             keeper: None,
         }
     }

@@ -30,6 +30,9 @@ pub enum Fault {
     /// By an HTTP/2 server, which so promises that it has not run the request.
     #[error("the request was turned away unread")]
     TurnedAway,
+    /// By one that says that it is overworked, which promises nothing.
+    #[error("the request was shed")]
+    Shed,
     #[error("it took too long")]
     TimedOut,
     #[error("the gateway is short of memory")]

@@ -1,9 +1,13 @@
 //! The gateway's budget of memory and connections, and the sources that it is counted by.
 
+mod jams;
+
 use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 
+pub use self::jams::Jam;
+use self::jams::Jams;
 use super::holder::Holder;
 use super::source::{Source, Sources};
 use crate::limits;
@@ -13,13 +17,14 @@ pub struct Budget {
     sources: Sources,
     /// That of the whole process.
     memory: usize,
+    pub jams: Jams,
 }
 
 impl Budget {
     /// `memory` is for the whole process.
     pub fn new(memory: usize, connections: usize, threads: usize) -> Arc<Self> {
         let shared = quietmeter_budget::Budget::new("gateway", memory, connections);
-        Arc::new(Self { shared, sources: Sources::new(threads), memory })
+        Arc::new(Self { shared, sources: Sources::new(threads), memory, jams: Jams::default() })
     }
 
     /// Counts a new connection, which takes `bytes` for as long as it is open.

@@ -97,6 +97,10 @@ impl FirstLink {
         self.entry.until(|row| row.has_no_reader().then_some(()))
     }
 
+    pub fn close(&self, cause: Cause) {
+        self.entry.change(|row| row.close(cause));
+    }
+
     pub fn closed_by(&self) -> Option<Cause> {
         self.entry.look(Row::closed_by)
     }

@@ -20,6 +20,9 @@ pub(super) struct Habit {
     ignores_for: AtomicU32,
     /// In microseconds, from the last request to the head of its reply. No round trip is longer.
     answer_time: AtomicU64,
+    /// In HTTP/2 it has shed a request. Node.js does that as it reads a head, while it holds 10 MB for the connection.
+    /// Only a body that has not left proves that the call has not run, so each then waits until its head has been read.
+    pub sheds: AtomicBool,
 }
 
 /// What became of a head that left alone.
@@ -38,7 +41,7 @@ pub(super) enum Heard {
 impl Default for Habit {
     fn default() -> Self {
         let answer_time = (limits::CROSSING_TIME.as_micros() as u64).into();
-        Self { has_invited: false.into(), ignores_for: 0.into(), answer_time }
+        Self { has_invited: false.into(), ignores_for: 0.into(), answer_time, sheds: false.into() }
     }
 }
 

@@ -2,14 +2,15 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
 use quietmeter_mux::{Client, Error, Fields, Span, Stream};
 use quietmeter_protocol::api::UNITS_HEADER;
 use tokio::time::{Instant, timeout};
-use tokio_util::task::TaskTracker;
 
 use super::early::{EarlyRoom, refuses_the_rest};
+use super::server::Server;
 use super::unsent;
 use crate::http::{Alarm, BackendHead, Body, Fault, Wire, as_headers};
 use crate::limits;
@@ -46,11 +47,17 @@ impl Shared {
         mut body: &[u8],
         early: &mut EarlyRoom,
         is_sent: &mut bool,
-        uploads: &TaskTracker,
+        Server { uploads, habit, .. }: &Server,
     ) -> Result<Option<Line>, Fault> {
         let Ok(stream) = client.request(head.iter(), body.is_empty()) else { return Ok(None) };
         let is_short = body.len() <= limits::KEPT_BODY_BYTES;
         let mut shared = Self { stream, head: None, early: Vec::new(), alarm: Alarm::new() };
+        if !body.is_empty() && habit.sheds.load(Relaxed) {
+            let read = timeout(limits::BACKEND_TIME, shared.stream.handed_over()).await;
+            if read != Ok(Ok(())) {
+                return Ok(None);
+            }
+        }
         // A backend that refuses a long body early has still sent a reply that is worth reading.
         while !body.is_empty() && shared.stream.try_send(&mut body, true, false) == Ok(false) {
             if shared.early.len() >= early.bytes() {
@@ -73,6 +80,10 @@ impl Shared {
             let kept_for = if is_short { limits::BACKEND_TIME } else { limits::CROSSING_TIME };
             match timeout(kept_for, shared.stream.head()).await {
                 Ok(Err(error)) if error == Error::Refused || !body.is_empty() => return Ok(None),
+                Ok(Err(_)) if shared.stream.is_shed() => {
+                    habit.sheds.store(true, Relaxed);
+                    return Err(Fault::Shed);
+                }
                 Ok(head) => shared.head = Some(head?.into()),
                 Err(_) if is_short => return Err(Fault::TimedOut),
                 Err(_) => {}

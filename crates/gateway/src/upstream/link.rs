@@ -301,7 +301,7 @@ impl Link {
             Way::Shared(client) => {
                 let head = backend.fields(head, is_json, body.len());
                 tried.written = Written::to(&client);
-                Shared::ask(&client, &head, body, &mut early, &mut tried.is_sent, &server.0.uploads)
+                Shared::ask(&client, &head, body, &mut early, &mut tried.is_sent, &server.0)
                     .await
                     .map(|it| it.map(|it| (it, Reuse::Always)))
             }

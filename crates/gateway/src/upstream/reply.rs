@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::FutureExt;
+use futures_util::future::{OptionFuture, join};
 use quietmeter_meter::Label;
 use tokio::task::unconstrained;
 use tokio::time::Instant;
@@ -17,6 +18,7 @@ use super::{Ahead, Name, Pool, Tagging, Wanted};
 use crate::cause::Cause;
 use crate::http::{BackendHead, Body, Comments, Fault};
 use crate::limits::{self, READ_BYTES};
+use crate::load::budget::Jam;
 use crate::load::holder::{Holder, Memory};
 
 /// A reply whose body is still to be read. Dropping it tells the backend to stop.
@@ -114,6 +116,11 @@ impl BackendReply {
             Fault::NoRoom | Fault::Disk => Cause::Gateway,
             _ => self.spill.as_ref().and_then(|it| it.suspect()).unwrap_or(Cause::Backend),
         }
+    }
+
+    /// Whether its caller has at some time stood still beyond its spill.
+    pub fn was_held_up(&self) -> bool {
+        self.spill.as_ref().is_some_and(|it| it.was_outlasted)
     }
 
     /// Cancels it for a caller that has left. Had it been bound to break off, this says by whose fault.
@@ -270,12 +277,13 @@ impl BackendReply {
         self.sent.line.units_trailer().await
     }
 
-    /// Reads on into `body` until the reply is whole, or `body` has `enough`. It may wait for memory `on` a disk.
+    /// Reads on into `body` until the reply is whole, or `body` has `enough`. It may wait for memory `on` a disk,
+    /// and `jam` is told if that takes long.
     pub async fn collect(
         &mut self,
         body: &mut Vec<u8>,
         enough: usize,
-        (memory, on): (&mut Memory, Ahead<'_>),
+        (memory, on, jam): (&mut Memory, Ahead<'_>, Option<&Jam>),
     ) -> Result<(), Fault> {
         const LIMIT: usize = limits::REPLY_BYTES;
         let (holder, mut decoder) = (memory.holder().clone(), memory.holder().memory());
@@ -288,10 +296,14 @@ impl BackendReply {
             if body.len() + ahead.min(left.unwrap_or(0)) > LIMIT {
                 return Err(Fault::TooLarge { what: "the reply, in bytes,", limit: LIMIT });
             }
+            let waiting = async {
+                let stuck = OptionFuture::from(jam.map(Jam::wait));
+                Box::pin(join(self.bide(&holder, on), stuck)).await.0
+            };
             tokio::select! {
                 biased;
                 fits = memory.reserve(body, ahead, LIMIT) => fits.then_some(()).ok_or(Fault::NoRoom)?,
-                never = async { Box::pin(self.bide(&holder, on)).await } => match never {},
+                never = waiting => match never {},
             }
             let before = body.len();
             self.append_to(body).await?;

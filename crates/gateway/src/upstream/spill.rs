@@ -24,6 +24,8 @@ pub(super) struct Spill {
     pub fault: Option<Fault>,
     /// Who last made the backend wait, and how much more of the reply it could have sent before that.
     suspect: Option<(Cause, usize)>,
+    /// Its caller has once stood still beyond all of it.
+    pub was_outlasted: bool,
     memory: Memory,
 }
 
@@ -39,7 +41,14 @@ struct Ring {
 
 impl Spill {
     pub fn new(memory: Memory) -> Self {
-        Self { ring: None, newest: Vec::new(), fault: None, suspect: None, memory }
+        Self {
+            ring: None,
+            newest: Vec::new(),
+            fault: None,
+            suspect: None,
+            was_outlasted: false,
+            memory,
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -91,6 +100,7 @@ impl Spill {
     /// The backend has had to wait for so long that it may give up.
     pub fn held_up_by(&mut self, cause: Cause) {
         self.suspect = Some((cause, BACKLOG_BYTES));
+        self.was_outlasted |= cause == Cause::Caller;
     }
 
     /// A backend that sends more afterwards than sockets hold has not given up.

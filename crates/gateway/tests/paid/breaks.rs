@@ -7,13 +7,14 @@ use http_body_util::BodyExt;
 use hyper::Response;
 use hyper::body::Incoming;
 use quietmeter_gateway::{Backend, BackendPool, Config};
-use quietmeter_protocol::api::{RESUME_PATH, STOP_PATH};
+use quietmeter_protocol::RESUME_TIME;
+use quietmeter_protocol::api::{AWAIT_PATH, RESUME_PATH, STOP_PATH};
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
-use crate::client::{CHAT, Call};
+use crate::client::{CHAT, Call, read_until, send_raw};
 use crate::resumed::{Turns, first, usage};
 use crate::rig::{BASE_FEE, soon};
 use crate::script::{STREAM_HEAD, Stage, ending, event};
@@ -108,7 +109,7 @@ async fn whole_replies_that_have_no_connection_and_outgrow_memory_are_all_resume
     let mut waiting = Vec::new();
     for _ in 0..4 {
         let (call, turns) = paid(stage, Call::chat("hi").with("te", "trailers"));
-        let lost = crate::client::send_raw(&stage.gateway, &call.bytes()).await;
+        let lost = send_raw(&stage.gateway, &call.bytes()).await;
         waiting.push((stage.request().await.0, (drop(lost), turns).1));
     }
     let (mut backends, turns): (Vec<_>, Vec<_>) = waiting.into_iter().unzip();
@@ -119,24 +120,36 @@ async fn whole_replies_that_have_no_connection_and_outgrow_memory_are_all_resume
     // For longer than one of this size may stand still.
     sleep(Duration::from_secs(6)).await;
     let resume = async |mut turns: Turns| {
-        let rest = turns.next(quietmeter_protocol::api::AWAIT_PATH, 0).to(&stage.gateway).await;
+        let rest = turns.next(AWAIT_PATH, 0).to(&stage.gateway).await;
         assert!(rest.body == body && stage.rig.charge(&rest) > BASE_FEE);
     };
     join_all(turns.into_iter().map(resume)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn with_no_disk_a_whole_reply_keeps_its_memory_and_the_next_waits_for_that() {
+async fn with_no_disk_whole_replies_keep_their_memory_and_the_next_waits_and_later_calls_are_refused()
+ {
     let stage = &stage(|it| (it.memory, it.data_dir) = (SMALL, None)).await;
     let body = long_answer();
     let reply = head("application/json", body.len()) + &body;
-    let [one, two] = [(); 2].map(|()| paid(stage, Call::chat("hi").with("te", "trailers")).0);
-    let (stalled, _) = tokio::join!(narrowly(stage, &one), answer(stage, &reply, Duration::MAX));
-    // Beyond the wait of any other for memory.
-    let slow = async { (sleep(Duration::from_secs(22)).await, rest_of(stalled).await).1 };
-    let (slow, next, _) =
-        tokio::join!(slow, two.to(&stage.gateway), answer(stage, &reply, Duration::MAX));
-    assert!(slow == body && next.body == body);
+    let [one, two, next, later] =
+        [(); 4].map(|()| paid(stage, Call::chat("hi").with("te", "trailers")).0);
+    // The second may overdraw.
+    let mut stalled = Vec::new();
+    for call in [one, two] {
+        stalled.push(tokio::join!(narrowly(stage, &call), answer(stage, &reply, Duration::MAX)).0);
+    }
+    let slow = async {
+        // Beyond the wait of any other for memory.
+        sleep(Duration::from_secs(22)).await;
+        assert_eq!(later.to(&stage.gateway).await.refusal(), "503 overloaded");
+        join_all(stalled.into_iter().map(rest_of)).await
+    };
+    let served = async |call: &Call| {
+        tokio::join!(call.to(&stage.gateway), answer(stage, &reply, Duration::MAX)).0
+    };
+    let (slow, next) = tokio::join!(slow, served(&next));
+    assert!(slow == [&*body, &body] && next.body == body && served(&later).await.body == body);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -151,6 +164,31 @@ async fn a_download_that_no_disk_reads_ahead_costs_the_share_that_was_sent_and_n
     let got = length / 4 + first(usize::MAX, begun.body_mut()).await.len();
     let paid_for = (charge_of(stage, &call).await - BASE_FEE) * length as u64 / PRICE;
     assert!(!is_whole && (paid_for as usize).abs_diff(got) < MIB, "{paid_for} for {got}");
+}
+
+/// Its backend has a limit on the whole time, and would otherwise give away all that was sent within that.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_caller_that_has_outlasted_the_spill_pays_its_share_of_a_later_break() {
+    let (stage, piece) = (&stage(|_| {}).await, text(MIB));
+    let ((call, _), (has_waited, waited)) = (paid(stage, film()), tokio::sync::oneshot::channel());
+    let backend = async {
+        let (mut socket, mut has_waited) = (stage.request().await.0, Some(has_waited));
+        socket.write_all(head("video/mp4", 400 * MIB).as_bytes()).await.unwrap();
+        for at in 0..300 {
+            let mut write = std::pin::pin!(socket.write_all(piece.as_bytes()));
+            if timeout(Duration::from_secs(3), &mut write).await.is_err() {
+                has_waited.take_if(|_| at >= 128).map(|it| it.send(()));
+                write.await.unwrap();
+            }
+        }
+    };
+    let read = async {
+        let mut begun = narrowly(stage, &call).await;
+        waited.await.unwrap();
+        while let Some(Ok(_)) = soon(begun.body_mut().frame()).await {}
+    };
+    tokio::join!(backend, read);
+    assert_eq!(charge_of(stage, &call).await, BASE_FEE + PRICE / 4 * 3);
 }
 
 /// So many events, of which each has a kilobyte.
@@ -217,15 +255,63 @@ async fn bytes_on_their_way_that_memory_cannot_keep_are_resumed_from_the_disk_or
     }
 }
 
+/// A download that is half way, and its backend's end.
+async fn half_a_film(stage: &Stage, call: &Call) -> (TcpStream, TcpStream) {
+    let mut line = send_raw(&stage.gateway, &call.bytes()).await;
+    let mut backend = stage.request().await.0;
+    backend.write_all((head("video/mp4", 999) + "half").as_bytes()).await.unwrap();
+    read_until(&mut line, "half").await;
+    (line, backend)
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn a_caller_that_stops_a_living_backends_download_pays_its_price() {
+async fn a_download_whose_caller_has_closed_its_line_is_not_charged_before_its_end() {
     let stage = &stage(|_| {}).await;
-    let (call, mut turns) = paid(stage, film());
-    let (_begun, _backend) = tokio::join!(narrowly(stage, &call), async {
-        let mut backend = stage.request().await.0;
-        backend.write_all((head("video/mp4", 999) + "half").as_bytes()).await.unwrap();
-        backend
-    });
-    turns.next(STOP_PATH, 0).to(&stage.gateway).await;
-    assert_eq!(charge_of(stage, &call).await, BASE_FEE + PRICE);
+    let (call, _) = paid(stage, film());
+    let (line, backend) = half_a_film(stage, &call).await;
+    drop(line);
+    sleep(RESUME_TIME + Duration::from_secs(3)).await;
+    drop(backend);
+    assert_eq!(charge_of(stage, &call).await, BASE_FEE);
+}
+
+/// From now on its kernel drops every packet, as a machine without power does.
+#[cfg(target_os = "linux")]
+fn vanish(socket: &TcpStream) {
+    const RETURN: u16 = 6;
+    socket2::SockRef::from(socket)
+        .attach_filter(&[socket2::SockFilter::new(RETURN, 0, 0, 0)])
+        .unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopped_download_costs_its_price_unless_its_backends_machine_has_vanished() {
+    let stage = &stage(|_| {}).await;
+    for (has_vanished, price) in [(false, PRICE), (true, 0)] {
+        let (call, mut turns) = paid(stage, film());
+        let (_line, backend) = half_a_film(stage, &call).await;
+        has_vanished.then(|| vanish(&backend));
+        turns.next(STOP_PATH, 0).to(&stage.gateway).await;
+        assert_eq!(charge_of(stage, &call).await, BASE_FEE + price);
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_whose_head_is_not_acknowledged_moves_to_another_connection() {
+    let stage = &stage(|it| it.threads = 1).await;
+    let body = json!({"choices": [{}], "usage": usage(7)}).to_string();
+    let reply = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let mut kept = Vec::new();
+    for _ in 0..2 {
+        let call = stage.rig.pay(Call::chat("hi"));
+        let (got, ()) = tokio::join!(call.to(&stage.gateway), async {
+            kept.push(stage.request().await.0);
+            let socket = kept.last_mut().unwrap();
+            socket.write_all(reply.as_bytes()).await.unwrap();
+            vanish(socket);
+        });
+        assert_eq!(got.body, body);
+    }
 }

@@ -421,3 +421,51 @@ async fn a_request_that_is_turned_away_late_goes_again_or_costs_nothing() {
         assert_eq!(long.headers["x-should-retry"], "true");
     }
 }
+
+/// As Node.js does while it holds a download. It decides before it answers a later ping.
+#[tokio::test]
+async fn a_request_that_is_shed_costs_nothing_and_later_ones_move_before_their_bodies_leave() {
+    let Stage { rig, gateway, listener } = stage("h2c").await;
+    let server = async {
+        let (mut crowded, _) = listener.accept().await.unwrap();
+        crowded.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();
+        crowded.read_exact(&mut [0; 24]).await.unwrap();
+        let roomy = async {
+            let mut roomy =
+                h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+            while let Some(Ok((request, mut reply))) = roomy.accept().await {
+                tokio::spawn(async move {
+                    request.into_body().data().await.unwrap().unwrap();
+                    let mut body = reply.send_response(hyper::Response::new(()), false).unwrap();
+                    body.send_data("done".into(), true).unwrap();
+                });
+            }
+        };
+        let shedding = async {
+            let (mut head, mut bodies) = ([0; 9], 0);
+            while crowded.read_exact(&mut head).await.is_ok() {
+                let mut payload = vec![0; u16::from_be_bytes([head[1], head[2]]).into()];
+                crowded.read_exact(&mut payload).await.unwrap();
+                // Data, a head, or a ping.
+                let answer = match head[3] {
+                    0 => (bodies += 1, Vec::new()).1,
+                    1 => [&[0, 0, 4, 3, 0], &head[5..], &[0, 0, 0, 11]].concat(),
+                    6 => [&[0, 0, 8, 6, 1, 0, 0, 0, 0], &*payload].concat(),
+                    _ => Vec::new(),
+                };
+                assert!(bodies <= 1, "a body has followed a head that was shed");
+                crowded.write_all(&answer).await.unwrap();
+            }
+        };
+        tokio::join!(roomy, shedding)
+    };
+    let calls = async {
+        let first = rig.pay(Call::post("/echo", "job")).to(&gateway).await;
+        assert_eq!((first.refusal(), rig.charge(&first)), ("502 backend_failed".into(), 0));
+        assert_eq!(rig.pay(Call::post("/echo", "job")).to(&gateway).await.body, "done");
+    };
+    tokio::select! {
+        _ = server => panic!("the gateway has closed both connections"),
+        () = calls => {}
+    }
+}

@@ -66,7 +66,7 @@ pub enum Event {
 pub enum Failure {
     /// No backend has run the request.
     Undelivered,
-    /// The backend refused the gateway's key, or its reply cannot be read.
+    /// The backend refused the gateway's key or shed its request, or its reply cannot be read.
     Misconfigured,
     Backend,
 }

@@ -141,7 +141,8 @@ fn the_search_catches_planted_mistakes() {
     }
 }
 
-/// A known issue: a call has one refund ticket, and that of an overdue reply is signed before its end.
+/// A known issue: a call has one refund ticket, and that of an overdue reply is signed before its end. One of known
+/// length is only [late](crate::cause::Progress::Late) for its first day.
 #[test]
 #[should_panic(expected = "charged in full")]
 fn a_reply_that_breaks_off_after_it_is_overdue_costs_the_base_fee() {
