@@ -59,6 +59,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [On Kubernetes, the steps for a theft gave the thief the new key](kubernetes-hands-thief-the-key.md)
 - [With some tokens, every payment was taken and none deposited](log-before-transfer.md)
 - [A narrow limit on searches stranded a payment](narrow-log-limit.md)
+- [A repeat paid again once its route listed one more header](newly-listed-header-makes-repeat-pay-again.md)
 - [The ledger disowned a payment if `once` differed](once-disowns-a-payment.md)
 - [Three small figures that did not add up](one-fee-in-two-histories.md)
 - [A killed proxy's call was forgotten before the store had decided it](orphan-ages-while-undecided.md)

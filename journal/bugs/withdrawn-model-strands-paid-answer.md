@@ -8,4 +8,4 @@ A tester, which is a model, found this in 0.5.0. The operator took a model off t
 
 **Test.** `withdrawn-model-strands-paid-answer`.
 
-**What is left.** A request is known by the headers that its route lists. If it had such a header and the list changes meanwhile, its repeat counts as a new call.
+**Cost.** None.

@@ -16,6 +16,9 @@ pub(crate) struct Entry {
     /// 0.5.0 or an earlier release has worked that out: see [`Asker::old_likeness`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_old: bool,
+    /// Unless it is the same: see [`Asker::whole_likeness`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) whole: Option<Element>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) step: Option<Element>,
     pub(super) app: App,
@@ -93,7 +96,8 @@ impl Entry {
 impl Entry {
     pub(super) fn new(asker: &Asker, app: App, fate: Fate) -> Self {
         let Asker { likeness, step, .. } = *asker;
-        Self { likeness, is_old: false, step, app, fate, stubs: Vec::new(), pursuit: None }
+        let whole = Some(asker.whole_likeness).filter(|it| *it != likeness);
+        Self { likeness, is_old: false, whole, step, app, fate, stubs: Vec::new(), pursuit: None }
     }
 
     pub(super) fn visit(&self) -> Option<Visit> {
@@ -138,7 +142,10 @@ impl Entry {
         match self.is_old {
             // The command and the crate went by the digest.
             true => [asker.old_likeness, asker.digest].contains(&self.likeness),
-            false => self.likeness == asker.likeness,
+            false => {
+                self.likeness == asker.likeness
+                    || self.whole.unwrap_or(self.likeness) == asker.whole_likeness
+            }
         }
     }
 

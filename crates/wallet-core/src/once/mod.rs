@@ -54,6 +54,8 @@ pub struct Spends {
 pub struct Asker {
     /// The same for each of an app's tries.
     pub likeness: Element,
+    /// Also the same for tries that are alike to the byte, when the provider has changed its price table between them.
+    pub whole_likeness: Element,
     /// What releases up to 0.5.0 took for that. It tells fewer requests apart, so only their entries go by it.
     pub old_likeness: Element,
     /// If a redirect led to it, which may name another URL each time: the same for that step of each of the app's tries.
@@ -71,8 +73,17 @@ pub struct Asker {
 impl Asker {
     /// One that is known by its digest alone.
     pub fn of(digest: Element, visit: Option<Visit>) -> Self {
-        let (likeness, old_likeness) = (digest, digest);
-        Self { likeness, old_likeness, step: None, digest, visit, inherits: false, is_named: false }
+        let [likeness, whole_likeness, old_likeness] = [digest; 3];
+        Self {
+            likeness,
+            whole_likeness,
+            old_likeness,
+            step: None,
+            digest,
+            visit,
+            inherits: false,
+            is_named: false,
+        }
     }
 }
 

@@ -259,3 +259,9 @@ fn an_orphans_ten_minutes_begin_only_once_the_store_has_decided_it() {
     assert!(!pays(&once, late + TEN_MINUTES - 1, asker(0, 2, true)));
     assert!(pays(&once, late + TEN_MINUTES, asker(0, 2, true)));
 }
+
+#[test]
+fn a_repeat_that_is_alike_in_all_its_headers_collects_though_others_are_sent_now() {
+    let repeat = Asker { whole_likeness: 0.into(), ..Asker::of(1.into(), None) };
+    assert_eq!(lost(&[7], 0).handle(0, Input::Asks(repeat)), Some(Effect::Collect));
+}

@@ -268,6 +268,7 @@ impl Caller {
         let guest = self.guest.as_ref();
         Asker {
             likeness: self.likeness.own,
+            whole_likeness: self.likeness.whole,
             old_likeness: self.likeness.old,
             step: guest.and_then(|it| it.step),
             digest: self.digest,
