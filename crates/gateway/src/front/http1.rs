@@ -86,7 +86,8 @@ impl Connection {
     /// Once the wait for another request is over: tells the last answer's row what the connection has shown (A9).
     pub fn report(&mut self, rows: &Rows) {
         let Some(leg) = self.leg.take() else { return };
-        let word = if self.keep_alive && self.wire.has_moved_on() {
+        // Only another request shows that. A tunnel closes in good order too, whatever it has passed on.
+        let word = if self.keep_alive && self.wire.unread() > 0 {
             // A proxy moves on as soon as it has the answer itself.
             if !self.is_first_hand {
                 return;

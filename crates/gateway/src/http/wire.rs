@@ -306,11 +306,6 @@ impl Wire {
         }
     }
 
-    /// Whether the peer has sent more, or closed in good order.
-    pub fn has_moved_on(&self) -> bool {
-        !self.unread.is_empty() || (self.has_ended && !self.is_broken)
-    }
-
     /// Whether bytes are waiting for a peer that is still connected to acknowledge them.
     pub fn is_unacknowledged(&self) -> bool {
         !self.has_ended && socket::is_all_acknowledged(self.tcp()) == Some(false)

@@ -85,6 +85,16 @@ async fn an_answer_that_a_proxy_has_taken_is_on_two_disks_and_one_that_has_arriv
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_answer_is_parked_if_its_connection_only_closes_as_a_tunnels_does() {
+    let (rig, gateway) = Rig::start().await;
+    let (call, mut turns) = Turns::of(&rig, &gateway, job().with("connection", "te"));
+    read_until(&mut send_raw(&gateway, &call.bytes()).await, "\r\n0\r\n").await;
+    let dir = dir_of(&rig, &gateway);
+    until("it is parked", async || parked_in(&dir).len() > 4096).await;
+    assert_eq!(turns.next(RESUME_PATH, 0).to(&on_a_copy_of(&rig, &dir).await).await.body, "job");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_answer_with_no_link_is_parked_before_it_is_charged() {
     let stage @ Stage { rig, gateway, .. } = &Stage::start("").await;
     let stream = Call::model(CHAT, "hi", true).with("quietmeter-ticket", "last");
@@ -241,7 +251,7 @@ async fn a_sealed_body_with_no_length_shows_its_end_before_it_is_settled() {
     }
 }
 
-/// The close of a proxy passes for its caller's.
+/// The next request of a proxy may pass for its caller's.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
 async fn an_answer_that_was_confirmed_by_mistake_comes_back_from_the_disk_of_a_busy_gateway() {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
-use http::{HeaderValue, Request, header};
+use http::Request;
 use rustix::process::{Resource, getrlimit};
 
 use super::transcript::SharedTranscript;
@@ -219,7 +219,7 @@ impl Client {
         &self,
         kept: Option<Connection>,
         gateway: usize,
-        mut request: Request<Bytes>,
+        request: Request<Bytes>,
         reading: Reading,
         listener: Listener<'_>,
         reply: &mut Option<Reply>,
@@ -232,12 +232,13 @@ impl Client {
             // Boxed, or every call would carry room for a TLS handshake.
             _ => Box::pin(route.open(first, self.open[gateway].clone())).await?,
         };
-        if !is_kept {
-            request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-        }
         direct::exchange(&mut connection, route, request, reading, listener, reply).await?;
-        let is_reusable = is_kept && reply.as_ref().is_some_and(|reply| reply.is_whole);
-        Ok(is_reusable.then_some(Connection::ToGateway(connection)))
+        match reply.as_ref().is_some_and(|reply| reply.is_whole) {
+            true if is_kept => return Ok(Some(Connection::ToGateway(connection))),
+            true => direct::take_leave(connection, route),
+            false => {}
+        }
+        Ok(None)
     }
 
     /// Also closes one that is too old, so that those of a burst are not all closed at once.

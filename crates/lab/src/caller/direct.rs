@@ -1,11 +1,28 @@
 //! One direct call, on a connection to a gateway.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use bytes::Bytes;
 use http::{HeaderValue, Request, header};
 use http_body_util::{BodyExt, Full};
+use quietmeter_protocol::api::DEPLOYMENT_PATH;
 
 use super::{Connection, Listener, Reading, Reply, Route};
+
+const LEAVE_TIME: Duration = Duration::from_secs(10);
+
+/// Ends a connection as a wallet does, with a request that confirms its last answer (A9).
+pub fn take_leave(mut connection: Connection, route: &Route) {
+    let request = Request::head(DEPLOYMENT_PATH).header(header::HOST, &*route.address);
+    let Ok(request) = request.header(header::CONNECTION, "close").body(Full::default()) else {
+        return;
+    };
+    tokio::spawn(tokio::time::timeout(LEAVE_TIME, async move {
+        connection.ready().await?;
+        connection.send_request(request).await.map(drop)
+    }));
+}
 
 /// Whatever was read stays in `reply`, even if this fails or is dropped.
 pub async fn exchange(

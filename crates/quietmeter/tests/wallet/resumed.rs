@@ -123,6 +123,25 @@ async fn answers_outlive_a_relay_that_is_killed_while_their_gateway_drains() -> 
 }
 
 #[tokio::test]
+async fn a_direct_wallet_confirms_its_answers_so_that_none_is_parked() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let gateways = testbed.gateways();
+    fund(&testbed, &wallet_via(&testbed, "w", &[&gateways[0], &gateways[1]]).await?, "20").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let (_serve, served) = cli.serve("127.0.0.1:0", &[]).await?;
+    for body in [chat("hi"), streamed("hi")] {
+        text_of(post(&served, &body, &[]).await?.body())?;
+        text_of(cli.run(&["call", CHAT, "--data", &body]).await?.as_bytes())?;
+    }
+    // An answer with no word is parked after five.
+    sleep(Duration::from_secs(7)).await;
+    for gateway in ["gateway-0", "gateway-1"] {
+        assert_eq!(testbed.metric(gateway, "quietmeter_gateway_parked_bytes").await?, 0.0);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn direct_answers_come_by_another_gateway_when_the_line_to_theirs_dies() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let [first, second] = [Line::to(&testbed.gateways()[0])?, Line::to(&testbed.gateways()[1])?];

@@ -32,11 +32,10 @@ pub async fn serve(
     if !buffers.grow_to(limits::HTTP1_BYTES).await {
         return;
     }
-    // Counts the requests, and then a close in good order. Each shows that the last reply has arrived.
+    // Counts the requests. Each shows that the last reply has arrived. A close does not, since a tunnel closes too.
     let signs = watch::Sender::new(0u64);
-    let count = || signs.send_modify(|it| *it += 1);
     let service = hyper::service::service_fn(|request: Request<Incoming>| {
-        count();
+        signs.send_modify(|it| *it += 1);
         let (head, body) = request.into_parts();
         let text =
             |name| head.headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
@@ -64,7 +63,7 @@ pub async fn serve(
     };
     tokio::select! {
         biased;
-        ended = connection.as_mut() => return ended.map_or((), |()| count()),
+        _ = connection.as_mut() => return,
         _ = stop.run_until_cancelled(idleness) => connection.as_mut().graceful_shutdown(),
     }
     // The library has no limit for a caller that takes no bytes.

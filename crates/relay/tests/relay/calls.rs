@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use h2::Reason;
 use parking_lot::Mutex;
-use quietmeter_protocol::api;
+use quietmeter_protocol::{api, waybill};
 use quietmeter_testkit::until;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -323,4 +323,36 @@ async fn a_sealed_reply_that_breaks_off_ends_with_no_reset_and_nothing_added() {
     stream.send_reset(Reason::INTERNAL_ERROR);
     soon(outsider.read_to_end(&mut text)).await.unwrap();
     assert!(text.ends_with(b"first\r\n0\r\n\r\n"), "{}", String::from_utf8_lossy(&text));
+}
+
+#[tokio::test]
+async fn in_http1_only_another_request_confirms_a_reply_and_a_close_does_not() {
+    let mut rig = Rig::start(1).await;
+    let (digits, call) =
+        ("07".repeat(48), format!("POST {} HTTP/1.1\r\nHost: a\r\n", api::SEALED_PATH));
+    for (next, word) in [("HEAD /healthz HTTP/1.1\r\nHost: a\r\n\r\n", "arrived"), ("", "left")] {
+        let (mut caller, mut text) = (rig.socket(2).await, Vec::new());
+        caller.write_all(format!("{call}Content-Length: 4\r\n\r\ncall").as_bytes()).await.unwrap();
+        let head = http::Response::builder().header(waybill::HEADER, &digits).body(()).unwrap();
+        let mut arrival = rig.arrival().await;
+        arrival
+            .respond
+            .send_response(head, false)
+            .unwrap()
+            .send_data("answer".into(), true)
+            .unwrap();
+        while !text.ends_with(b"\r\n0\r\n\r\n") {
+            text.push(soon(caller.read_u8()).await.unwrap());
+        }
+        caller.write_all(next.as_bytes()).await.unwrap();
+        let _open = (!next.is_empty()).then_some(caller);
+        let mut report = rig.arrival().await;
+        assert_eq!(report.request.uri().path(), waybill::PATH);
+        assert_eq!(
+            read(report.request.body_mut()).await.unwrap(),
+            format!("{word} {digits}\n").as_bytes()
+        );
+        let taken = http::Response::builder().status(204).body(()).unwrap();
+        report.respond.send_response(taken, true).unwrap();
+    }
 }
