@@ -56,6 +56,8 @@ pub const DEFAULT_MEMORY: usize = 2 << 30;
 
 pub struct Config {
     pub listen: String,
+    /// An answer's second copy is parked in another.
+    pub region: String,
     /// `None` speaks plain HTTP, for a gateway behind a balancer.
     pub tls: Option<PublicTls>,
     /// The cores that the gateway may use.
@@ -136,8 +138,14 @@ pub async fn run(
     let parking = rows::Parking::start(config.data_dir.as_deref(), memory);
     let most = memory.saturating_mul(limits::SPILL_ROOM_FACTOR);
     let space = || config.data_dir.as_deref().map(|dir| scratch::Space::new(dir, most));
-    let rows =
-        rows::Rows::new(credentials.clone(), config.peers, &given.seeds[0], parking, space());
+    let rows = rows::Rows::new(
+        credentials.clone(),
+        &config.region,
+        config.peers,
+        &given.seeds[0],
+        parking,
+        space(),
+    );
     drop(given);
     let socket = front::bind(&config.listen).await?;
 

@@ -129,8 +129,6 @@ pub const LAST_REQUEST_TIME: Duration = Duration::from_millis(250);
 pub const DRAIN_TIME: Duration = Duration::from_secs(600);
 /// After an answer's last byte has left. A wallet that still lacks some is heard from within 15 s.
 pub const LAST_RESUMES_TIME: Duration = Duration::from_secs(20);
-/// A gateway that stops offers another the rows that have had no link for so long, and does that so often.
-pub const BEQUEST_PERIOD: Duration = Duration::from_secs(4);
 /// After the last call, for settlements that no majority has acknowledged.
 pub const LAST_SETTLEMENTS_TIME: Duration = Duration::from_secs(5);
 
@@ -183,8 +181,24 @@ pub const RECORD_STEP_BYTES: usize = 1 << 20;
 pub const PARKING_ROOM_FACTOR: u64 = 4;
 /// Those that are being sealed take one part in so many of the memory, and so do those that wait for the disk.
 pub const PARKING_MEMORY_SHARE: usize = 64;
-/// For a row that its gateway does not give, so many of those that would park for it are asked.
-pub const ASKED_HEIRS: usize = 3;
+/// For a row that its gateway does not give, so many that are first in line for it are asked before all are.
+pub const LIKELY_HOSTS: usize = 3;
+/// A whole answer up to this size is parked a second time, with its ticket.
+pub const REWRITTEN_BYTES: usize = 64 << 10;
+/// How long a disk has for a record before another is asked too, and so many bytes more each second.
+pub const COPYING_TIME: Duration = Duration::from_secs(1);
+pub const COPYING_PACE: usize = 1 << 20;
+/// The pauses after a disk has refused a record.
+pub const DISK_RESTS: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(4);
+/// A disk that has taken this long over one batch is given no more until that is done.
+pub const HUNG_DISK_TIME: Duration = Duration::from_secs(10);
+/// How often records that lack copies are offered again, and how many of them one question names.
+pub const HANDING_ON_PERIOD: Duration = Duration::from_secs(2);
+pub const RECORDS_IN_A_QUESTION: usize = 2048;
+/// For how long a gateway that stops goes on offering them, while none is taken.
+pub const LAST_COPIES_TIME: Duration = Duration::from_secs(12);
+/// So many files take records at once, each those of one age.
+pub const OPEN_SEGMENTS: usize = 8;
 /// So many parked answers are read at once.
 pub const PARKED_READS: usize = 2;
 /// A file of them is full at this size, or at one part in so many of their room.
@@ -202,8 +216,9 @@ pub const ASKING_TIME: Duration = Duration::from_millis(1500);
 pub const STOPPING_TIME: Duration = Duration::from_secs(2);
 /// A request about a paid row is no waste, if the last one was this long ago.
 pub const ASKING_PERIOD: Duration = Duration::from_secs(5);
-/// Questions to all other gateways, each second, for one source. All together get twice that.
-pub const SEARCHES: u32 = 500;
+/// Questions to all other gateways, each second, for one source: those that name no gateway, and those that do.
+/// All together get twice that.
+pub const SEARCHES: [u32; 2] = [500, FREE_CALLS];
 /// For another gateway to take a connection as a link, and the times from one try to the next. The store is
 /// back a second after a cut, and calls need these links as soon as they are taken.
 pub const KNOCK_TIME: Duration = Duration::from_secs(3);

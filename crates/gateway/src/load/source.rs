@@ -38,7 +38,7 @@ pub struct Source {
     pub found_tickets: Semaphore,
     pub free_calls: Rate,
     /// Its requests for which all other gateways are asked.
-    pub searches: Rate,
+    pub searches: [Rate; 2],
     /// Counts only those that were accepted, so false proofs cannot use it up.
     pub ended_spends: Rate,
     /// Likewise for the pages that those have paid for.
@@ -112,7 +112,7 @@ impl Source {
         !self.refusals.is_rested(now)
             || self.waste.fetch_update(Relaxed, Relaxed, halve).is_ok()
             || !self.free_calls.is_rested(now)
-            || !self.searches.is_rested(now)
+            || self.searches.iter().any(|it| !it.is_rested(now))
             || [&self.ended_spends, &self.ended_page_bytes, &self.page_bytes, &self.repeated_lanes]
                 .iter()
                 .any(|it| !it.is_rested(now))
@@ -169,7 +169,7 @@ impl Sources {
             look_ups: 0.into(),
             found_tickets: Semaphore::new(limits::FOUND_TICKETS),
             free_calls: Rate::per_second(limits::FREE_CALLS),
-            searches: Rate::per_second(limits::SEARCHES),
+            searches: limits::SEARCHES.map(Rate::per_second),
             ended_spends: Rate::per_second(limits::ENDED_SPENDS),
             ended_page_bytes: Rate::per_second(limits::ENDED_PAGE_BYTES),
             page_reads: 0.into(),

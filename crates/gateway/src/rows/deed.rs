@@ -42,5 +42,6 @@ pub struct Deed {
     pub sent: u64,
     pub end: End,
     pub ticket: Option<Box<RefundTicket>>,
+    /// Unused, but part of the format.
     pub time_left: Duration,
 }

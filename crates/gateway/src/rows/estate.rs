@@ -1,17 +1,21 @@
-//! An heir's side of a [bequest](super::bequest).
+//! The rows that a gateway of 0.5.0 leaves to another as it stops, in the clear. They are parked at once.
+//!
+//! This is needed only while a deployment rolls from that release.
 
-use std::time::Instant;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quietmeter_protocol::{STALL_TIME, Token};
+use quietmeter_protocol::Token;
 use serde::{Deserialize, Serialize};
 
 use super::deed::Deed;
-use super::row::Row;
-use super::table::{Table, now};
+use super::parking::Parking;
+use super::peers::Hosts;
+use super::places::COPIES;
+use super::wiped::Wiped;
 
-/// What gateways say to each other about it. A link carries one row at a time each way.
+/// A link carries one row at a time.
 #[derive(Serialize, Deserialize)]
 pub enum Bequest {
     Begin(Box<Deed>),
@@ -19,34 +23,34 @@ pub enum Bequest {
     End(Token),
     /// The sender now keeps that row.
     Kept(Token),
-    /// The sender may have rows with another gateway's name on them.
+    /// The sender may have any gateway's rows, so the receiver asks it too for the next ten minutes.
     Heir,
 }
 
 /// One link's part in it.
 #[derive(Default)]
-pub struct Estate {
-    arriving: Mutex<Option<Box<Row>>>,
-    /// Until when the other end may have what it has inherited.
-    heir_until: Mutex<Option<Instant>>,
-}
+pub struct Estate(Mutex<Option<(Box<Deed>, Vec<Bytes>)>>);
 
 impl Estate {
-    pub fn is_heir(&self) -> bool {
-        self.heir_until.lock().is_some_and(|until| now() < until)
-    }
-
-    /// Returns the token of a row that `table` has now inherited.
-    pub fn receive(&self, bequest: Bequest, table: &Table) -> Option<Token> {
+    /// Returns the work of parking a row that has now come whole, which gives the reply. With none, its gateway parks it.
+    pub fn receive(
+        &self,
+        bequest: Bequest,
+        parking: Arc<Parking>,
+        hosts: Hosts,
+    ) -> Option<impl Future<Output = Option<Bequest>> + use<>> {
         match bequest {
-            Bequest::Begin(deed) => *self.arriving.lock() = Some(Row::of(*deed, now()).into()),
-            Bequest::Body(piece) => self.arriving.lock().as_mut()?.restore(&piece),
+            Bequest::Begin(deed) => *self.0.lock() = Some((deed, Vec::new())),
+            Bequest::Body(piece) => self.0.lock().as_mut()?.1.push(piece),
             Bequest::End(token) => {
-                let row = self.arriving.lock().take()?;
-                return table.inherit(token, *row).then_some(token);
+                let (deed, body) = self.0.lock().take().map(|it| (it.0, Wiped(it.1.concat())))?;
+                return Some(async move {
+                    let room = parking.room_for(body.len()).filter(|_| hosts.own.stays())?;
+                    let disks = parking.keep((token, *deed, body), &hosts, room, |_, _| {}).await;
+                    (disks >= COPIES).then_some(Bequest::Kept(token))
+                });
             }
-            Bequest::Kept(token) => table.give_up(token),
-            Bequest::Heir => *self.heir_until.lock() = Some(now() + STALL_TIME),
+            Bequest::Kept(_) | Bequest::Heir => {}
         }
         None
     }

@@ -15,11 +15,11 @@
 //! | `shortcut` | How a resumed stream's pieces pass the tasks at both ends of such a link |
 //! | `waybills` | What is heard of an answer after it has left |
 //! | `parking` | How rows that may not have arrived reach disks, and come back |
-//! | `bequest`, `estate` | How rows outlive a gateway that stops |
+//! | `places`, `search` | Which disks get them, and who is asked for them, with no clock, lock or socket |
+//! | `estate` | What a gateway of 0.5.0 leaves as it stops |
 //! | `isolation` | Whether any answer can leave |
 //! | this one | The requests that resume and stop |
 
-mod bequest;
 mod cellar;
 mod deed;
 mod estate;
@@ -28,8 +28,10 @@ mod isolation;
 mod packed;
 mod parking;
 mod peers;
+mod places;
 mod resumable;
 mod row;
+mod search;
 mod shortcut;
 mod stowing;
 mod table;
@@ -37,32 +39,34 @@ mod tail;
 mod waybills;
 mod wiped;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use metrics::{Counter, counter, gauge};
-use parking_lot::Mutex;
 use quietmeter_ledger_client::Peer;
 use quietmeter_protocol::api::{AWAIT_PATH, Code, GATEWAY_HEADER, RESUME_PATH, STOP_PATH};
 use quietmeter_protocol::waybill::{REPORTS, Report};
-use quietmeter_protocol::{GatewayName, RefundReply, Resume, STALL_TIME};
+use quietmeter_protocol::{GatewayName, RESUME_TIME, RefundReply, Resume, STALL_TIME};
 use quietmeter_transport::Credentials;
 use tokio::sync::watch;
-use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use deed::{End, Head};
 pub use parking::Parking;
+use parking::Watch;
 pub use peers::{KNOCK, Wish};
 use peers::{Peers, Question, Session};
+use places::Region;
 pub use resumable::{FirstLink, Receipt, Resumable};
 pub use row::Sequel;
-use row::{Extent, Part, Stored};
-use table::{Entry, Table, now};
+use row::{Extent, Part};
+use search::{Search, Step};
+use table::{Table, now};
+use waybills::Name;
 pub use waybills::{Leg, Waybills, Word};
 
 use crate::exchange::{Caller, Ending, JSON, NO_STORE, Refusal, ReplyHead};
@@ -78,16 +82,15 @@ use crate::sockets::{Address, Letter, Sessions};
 pub struct Rows {
     table: Arc<Table>,
     parking: Arc<Parking>,
-    /// Those that have [charged bytes](row::Row::has_charged_bytes), and when each is parked. The soonest comes first.
-    charged: Mutex<VecDeque<(Instant, Arc<Entry>)>>,
+    watch: Arc<Watch>,
     /// For stowed rows.
     space: Option<Space>,
     pub peers: Peers,
     pub waybills: Waybills,
     /// What each answer with a row says of this gateway.
     name_header: Header,
-    /// Of the questions that go to all other gateways.
-    searches: Rate,
+    /// Of the questions that go to all other gateways: those that name none, and those that do.
+    searches: [Rate; 2],
     resumes: Counter,
     /// When it began to dial the others.
     linking_since: OnceLock<Instant>,
@@ -109,20 +112,21 @@ impl Rows {
     /// [`Self::keep`] must be running.
     pub fn new(
         credentials: Credentials,
+        region: &str,
         peers: watch::Receiver<Vec<Peer>>,
         first_seed: &[u8; 32],
         parking: Parking,
         space: Option<Space>,
     ) -> Self {
         let (table, parking) = (Arc::new(Table::new()), Arc::new(parking));
-        let peers = Peers::new(&table, &parking, credentials, peers);
+        let peers = Peers::new(&table, &parking, credentials, Region::of(region), peers);
         Self {
             name_header: (GATEWAY_HEADER.into(), peers.own.name.to_string().into_bytes().into()),
-            searches: Rate::per_second(2 * limits::SEARCHES),
+            searches: limits::SEARCHES.map(|it| Rate::per_second(2 * it)),
             resumes: counter!("quietmeter_gateway_resumes_total"),
             waybills: Waybills::new(first_seed),
             linking_since: OnceLock::new(),
-            charged: Mutex::default(),
+            watch: Watch::new(parking.clone(), peers.hosts()),
             table,
             parking,
             space,
@@ -141,14 +145,15 @@ impl Rows {
             let used = gauge!("quietmeter_gateway_row_bytes");
             let most = gauge!("quietmeter_gateway_row_bytes_limit");
             let unlinked = gauge!("quietmeter_gateway_unlinked_gateways");
+            let cannot_park = gauge!("quietmeter_gateway_cannot_park");
             loop {
-                let (isolation, stays) = (&self.peers.isolation, !self.peers.is_draining());
+                let (isolation, stays) = (&self.peers.isolation, self.peers.own.stays());
                 // One that drains gets no requests in any case.
                 if !stays || isolation.is_certain(now()) {
                     stays.then(|| self.table.waive_all());
                     isolation.end();
                 }
-                self.park_unconfirmed(now());
+                self.watch.park_due(&self.table, now());
                 self.table.expire(now());
                 let limit = budget.for_rows();
                 self.table.fit(limit, budget.most_for_rows());
@@ -157,100 +162,76 @@ impl Rows {
                 used.set(self.table.memory().next_multiple_of(limits::TAIL_BYTES) as f64);
                 most.set(limit.next_multiple_of(limits::TAIL_BYTES) as f64);
                 unlinked.set(self.peers.unlinked().len() as f64);
+                cannot_park.set(u8::from(self.parking.shelf.is_out_of_order()));
                 sleep(limits::TIDYING_PERIOD).await;
             }
         };
+        let tidy_links = async {
+            loop {
+                sleep(RESUME_TIME).await;
+                self.peers.tidy();
+            }
+        };
+        let hosts = self.peers.hosts();
         tokio::join!(
             tidy,
+            tidy_links,
+            self.parking.handing_on.keep(&self.parking.shelf, &hosts),
             self.peers.keep_linked(),
             stowing::keep(&self.table, self.space.clone())
         );
     }
 
-    /// Parks the rows that have had no word in their time, or will have had none by `then` (A12).
-    fn park_unconfirmed(&self, then: Instant) {
-        let (due, heir) = (self.table.unconfirmed(then), self.peers.heir());
-        heir.iter().for_each(|it| it.parcels.tidy());
-        for entry in due {
-            let (parking, heir) = (self.parking.clone(), heir.clone());
-            tokio::spawn(async move {
-                let is_parked = parking
-                    .park(
-                        &entry,
-                        Extent::Kept(End::Broken),
-                        heir.map(|it| |record| it.park(record)),
-                    )
-                    .await;
-                entry.change(|row| {
-                    row.stored = if is_parked { Stored::Parked } else { Stored::Refused }
-                });
-            });
-        }
-        let next = || self.charged.lock().pop_front_if(|(at, _)| *at <= then);
-        for (_, entry) in std::iter::from_fn(next) {
-            let extent = Extent::Unconfirmed(Sequel::default());
-            let is_in_doubt = entry.write(|row| {
-                row.has_charged_bytes = false;
-                !row.parked_part(&extent).is_empty()
-            });
-            is_in_doubt.then(|| self.begin_parking(entry, extent));
-        }
-    }
-
     /// Parks the answer of a call that is about to be settled. Its body `is_whole` if only its ticket is to follow.
     pub async fn park(&self, FirstLink { entry, .. }: FirstLink, is_whole: bool) {
         let end = if is_whole { End::Whole(Default::default()) } else { End::Broken };
-        self.park_briefly(entry, Extent::Kept(end)).await
+        self.watch.park_briefly(entry, Extent::Kept(end)).await
     }
 
     /// Parks a stream so far as it has come, since another call is about to be charged for that.
     pub async fn park_so_far(&self, FirstLink { entry, .. }: FirstLink, sequel: Sequel) {
-        self.park_briefly(entry, Extent::Unconfirmed(sequel)).await
+        self.watch.park_briefly(entry, Extent::Unconfirmed(sequel)).await
     }
 
     /// The same in a little while, once for all charges until then. A relay takes bytes even if the line behind it is
     /// dead, and reports on a reply only at its end.
     pub fn park_so_far_unless_confirmed(&self, FirstLink { entry, .. }: FirstLink) {
-        if !entry.write(|row| std::mem::replace(&mut row.has_charged_bytes, true)) {
-            self.charged.lock().push_back((now() + limits::HANDOVER_TIME, entry));
-        }
+        self.watch.park_soon(entry);
     }
 
-    /// It waits a short time at most, since a call that is not settled is free.
-    async fn park_briefly(&self, entry: Arc<Entry>, extent: Extent) {
-        if let Some(parked) = self.begin_parking(entry, extent) {
-            _ = timeout(limits::PARKING_TIME, parked).await;
-        }
-    }
-
-    fn begin_parking(&self, entry: Arc<Entry>, extent: Extent) -> Option<JoinHandle<bool>> {
-        entry.look(|row| row.is_worth_parking() && row.head().is_some()).then_some(())?;
-        let (parking, heir) = (self.parking.clone(), self.peers.heir());
-        Some(tokio::spawn(async move {
-            parking.park(&entry, extent, heir.map(|it| |record| it.park(record))).await
-        }))
-    }
-
-    /// Waits for the last `calls` of a gateway that has stopped listening, and then until each row has gone or has an heir.
-    /// If no other gateway could pass a request on, a row without a connection is parked if it has ended, and closed at once.
+    /// Waits for the last `calls` of a gateway that has stopped listening, and until their answers have arrived or are
+    /// parked. It then leaves its shelf to others, since this may be the last that is seen of its disk (A11).
     pub async fn drain(&self, calls: impl Future<Output = ()>) {
+        let Parking { shelf, handing_on, .. } = &*self.parking;
         self.peers.announce_drain();
+        shelf.leave();
         let (mut calls, mut are_over) = (pin!(calls), false);
-        let mut bequeathing = pin!(bequest::bequeath(&self.table, &self.peers));
         loop {
-            if !self.peers.has_a_way_in() {
-                self.park_unconfirmed(now() + limits::HANDOVER_TIME);
-                self.table.close_lost();
+            let has_a_way_in = self.peers.has_a_way_in();
+            if !has_a_way_in {
+                // No word can come, and a free call can be made again.
+                self.watch.park_due(&self.table, now() + limits::HANDOVER_TIME);
+                self.table.close_lost_free_rows();
             }
-            if are_over && !self.table.has_answers() {
-                return;
+            if are_over && !self.table.has_answers(has_a_way_in) && !self.is_still_linking() {
+                break;
             }
             tokio::select! {
                 () = &mut calls, if !are_over => are_over = true,
-                () = &mut bequeathing => {}
                 () = sleep(limits::TIDYING_PERIOD) => {}
             }
         }
+        if let lone @ 1.. = handing_on.finish(shelf, &self.peers.hosts()).await {
+            tracing::warn!(
+                "no running gateway has a copy of {lone} parked answers; start this one again on the same disk"
+            );
+        }
+    }
+
+    /// Whether it has records, and has only just begun to dial a gateway that might take them.
+    fn is_still_linking(&self) -> bool {
+        let has_tried = self.linking_since.get().is_some_and(|it| now() > *it + limits::KNOCK_TIME);
+        !has_tried && !self.parking.shelf.is_empty() && !self.peers.unlinked().is_empty()
     }
 
     pub fn sessions(&self) -> &Sessions {
@@ -266,8 +247,11 @@ impl Rows {
     ) -> Result<Option<u64>, Refusal> {
         let write = |it: Arc<Session>| it.write(token, letter.clone(), holder);
         let questions = self.peers.to(gateway).into_iter().map(write).collect();
-        let (_, part) = best_of(questions).await.ok_or_else(unreachable)?;
-        Ok(if let Part::Count(count) = part { Some(count) } else { None })
+        match best_of(questions, None).await {
+            Ok((_, Part::Count(count))) => Ok(Some(count)),
+            Err(lacking) if lacking.is_empty() => Err(unreachable()),
+            _ => Ok(None),
+        }
     }
 
     /// Passes a relay's reports on to their rows. After an error, nothing has been sent to `caller`.
@@ -315,7 +299,6 @@ impl Rows {
                     holder.settled();
                     caller.bear_stalls(STALL_TIME);
                     caller.track(leg);
-                    tell_if(!session.parks, Word::Promised);
                     caller.send_waybill().await;
                 }
                 self.resumes.increment(1);
@@ -355,81 +338,84 @@ impl Rows {
                 let cause = "the offset is past all that has been sent of this answer";
                 return Err(Refusal::new(Code::InvalidRequest, cause));
             }
-            Part::Gone | Part::Unknown => {
-                let cause = "that part of the answer is no longer kept; look its refund up";
-                return Err(Refusal::new(Code::AnswerGone, cause));
-            }
+            Part::Gone => return Err(gone()),
             _ => return Err(unreachable().at(session.name)),
         }
         Ok(())
     }
 
-    /// One that has just started may have yet to hear who keeps the rows of its last process.
-    fn knows_the_heirs(&self) -> bool {
-        let has_tried = self.linking_since.get().is_some_and(|it| now() > *it + limits::KNOCK_TIME);
-        has_tried || self.peers.unlinked().is_empty()
-    }
-
-    /// Asks the gateway that is named and then the heirs, or else this one and then all. Only a named one's
-    /// [`Part::Unknown`] is passed on, since any other may be silent or have yet to claim the spend.
+    /// Carries a [`Search`] out.
     async fn find(
         &self,
         wish: Wish,
         resume: Resume,
         holder: &Holder,
     ) -> Result<(Question, Part), Refusal> {
-        let ask = |sessions: Vec<Arc<Session>>| {
-            best_of(sessions.into_iter().map(|it| it.ask(wish, resume, holder)).collect())
+        let Resume { token, gateway: named, .. } = resume;
+        let mut search = Search::new(Name::of(token), named, self.peers.own.name);
+        let patience = limits::ASKING_TIME + limits::STOPPING_TIME * u32::from(wish == Wish::Stop);
+        let kind = usize::from(named.is_some());
+        let may_widen = || {
+            let allows =
+                holder.source().searches[kind].allows(now()) && self.searches[kind].allows(now());
+            allows.then(|| self.peers.absent())
         };
-        let has_it = |(_, part): &(Question, Part)| !matches!(part, Part::Unknown);
-        let search = async {
-            if let Some(name) = resume.gateway {
-                let named = ask(self.peers.to(name)).await;
-                if named.as_ref().is_some_and(has_it) {
-                    return Ok(named);
+        loop {
+            let mut linked = self.peers.all();
+            linked.push(self.peers.own.clone());
+            let names = match search
+                .next(&Vec::from_iter(linked.iter().map(|it| it.host())), may_widen)
+            {
+                Step::Ask(names) => names,
+                Step::Gone => return Err(gone()),
+                Step::Nowhere => return Err(unreachable()),
+                // Without a name, it would say that no gateway has the answer.
+                Step::OutOfReach(name) => return Err(unreachable().at(name)),
+                Step::TooMany => {
+                    return Err(Refusal::new(Code::RateLimited, "too many searches for answers"));
                 }
-                let (named, heirs) =
-                    (named.filter(|_| self.knows_the_heirs()), self.peers.heirs_of(name));
-                if heirs.is_empty() {
-                    return Ok(named);
-                }
-                return Ok(ask(heirs).await.and_then(|it| Some(it).filter(has_it).or(named)));
-            } else if let Some(found) = ask(vec![self.peers.own.clone()]).await.filter(has_it) {
-                return Ok(Some(found));
-            } else if !holder.source().searches.allows(now()) || !self.searches.allows(now()) {
-                return Err(Refusal::new(Code::RateLimited, "too many searches for answers"));
+            };
+            linked.retain(|it| names.contains(&it.name));
+            let questions = linked.into_iter().map(|it| it.ask(wish, resume, holder)).collect();
+            match best_of(questions, Some(patience)).await {
+                Ok(found) => return Ok(found),
+                Err(lacking) => names
+                    .into_iter()
+                    .filter(|it| !lacking.contains(it))
+                    .for_each(|it| search.doubt(it)),
             }
-            let others = self.peers.all();
-            match (others.is_empty(), ask(others).await) {
-                (true, _) | (_, Some((_, Part::Unknown))) => Err(out_of_reach(self.peers.absent())),
-                (_, found) => Ok(found),
-            }
-        };
-        let settling = limits::STOPPING_TIME * u32::from(wish == Wish::Stop);
-        let found = timeout(limits::ASKING_TIME + settling, search).await.unwrap_or(Ok(None))?;
-        let any_other = || self.peers.all().pop().map(|it| it.name);
-        found.ok_or_else(|| out_of_reach(resume.gateway.or_else(any_other)))
-    }
-}
-
-/// The first answer from a process that has what was asked about. It is [`Part::Unknown`] only if all say so.
-async fn best_of(questions: Vec<Question>) -> Option<(Question, Part)> {
-    let hear = async |mut it: Question| it.next().await.map(|(part, _)| (it, part));
-    let mut answers = FuturesUnordered::from_iter(questions.into_iter().map(hear));
-    let (mut unknown, mut is_sure) = (None, true);
-    while let Some(answer) = answers.next().await {
-        match answer {
-            Some((_, Part::Unknown)) => unknown = answer,
-            None | Some((_, Part::Broken)) => is_sure = false,
-            found => return found,
         }
     }
-    unknown.filter(|_| is_sure)
 }
 
-/// Without a `name`, it says that no gateway has the row, and a wallet soon gives its answer up.
-fn out_of_reach(name: Option<GatewayName>) -> Refusal {
-    name.map_or_else(unreachable, |name| unreachable().at(name))
+/// The first answer from a process that has what was asked about. Without one, the gateways of which every
+/// process has said in time that it has not.
+async fn best_of(
+    questions: Vec<Question>,
+    patience: Option<Duration>,
+) -> Result<(Question, Part), Vec<GatewayName>> {
+    let mut lacking = Vec::from_iter(questions.iter().map(|it| it.session.name));
+    let until = patience.map(|it| tokio::time::Instant::now() + it);
+    let hear = async |mut it: Question| {
+        let part = match until {
+            Some(until) => timeout_at(until, it.next()).await.unwrap_or(None),
+            None => it.next().await,
+        };
+        (it, part.map_or(Part::Broken, |it| it.0))
+    };
+    let mut answers = FuturesUnordered::from_iter(questions.into_iter().map(hear));
+    while let Some((question, part)) = answers.next().await {
+        match part {
+            Part::Unknown => {}
+            Part::Broken => lacking.retain(|it| *it != question.session.name),
+            part => return Ok((question, part)),
+        }
+    }
+    Err(lacking)
+}
+
+fn gone() -> Refusal {
+    Refusal::new(Code::AnswerGone, "that part of the answer is no longer kept; look its refund up")
 }
 
 fn unreachable() -> Refusal {

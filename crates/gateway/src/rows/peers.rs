@@ -7,9 +7,9 @@
 //! Several processes may run under one name, as *namesakes*. A question to that name goes to each of them.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -30,7 +30,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::estate::{Bequest, Estate};
 use super::isolation::Isolation;
-use super::parking::{Parcel, Parcels, Parking, Unread};
+use super::parking::{Id, Origin, Parcel, Parcels, Parking, Unread};
+use super::places::{Host, Region};
 use super::row::{Handover, Part, Row};
 use super::shortcut::{Lent, Tap};
 use super::stowing;
@@ -49,8 +50,8 @@ const COME_IN: u8 = b'+';
 
 const PROTOCOL: Protocol = Protocol {
     name: "rows",
-    version: 4,
-    oldest_version: 2,
+    version: 5,
+    oldest_version: 4,
     max_message: 2 * limits::RESUMED_PIECE_BYTES,
     max_queued: limits::PEER_QUEUE_BYTES,
     heartbeat: limits::PEER_HEARTBEAT,
@@ -83,10 +84,10 @@ enum Message {
     /// The sender has a link to another process of the receiver's name.
     Namesake,
     Bequest(Bequest),
-    /// From version 3 on.
     Parcel(Parcel),
-    /// From version 4 on.
     Loads(Report),
+    /// From version 5 on, this comes first.
+    Region(Region),
 }
 
 /// Drawn by each process. It begins a link, first from the end that was dialled.
@@ -103,8 +104,28 @@ pub struct Peers {
     others: Arc<Mutex<Vec<Arc<Session>>>>,
     /// Until when each gateway is expected back whose link has ended while it was serving.
     expected: Arc<Mutex<HashMap<Whose, Instant>>>,
-    is_draining: AtomicBool,
     pub isolation: Arc<Isolation>,
+}
+
+/// The same links, as ways to disks.
+#[derive(Clone)]
+pub struct Hosts {
+    pub own: Arc<Session>,
+    others: Arc<Mutex<Vec<Arc<Session>>>>,
+}
+
+impl Hosts {
+    /// One link to each other process that is not stopping.
+    pub fn others(&self) -> Vec<Arc<Session>> {
+        let mut all = newest(self.others.lock().iter());
+        all.retain(|it| it.stays());
+        all
+    }
+
+    /// Whether a record of so many bytes is worth offering to any disk.
+    pub fn any_may_take(&self, bytes: usize) -> bool {
+        self.own.parcels.may_take(bytes) || self.others.lock().iter().any(|it| it.may_take(bytes))
+    }
 }
 
 /// One link, and the questions that are open on it each way.
@@ -112,13 +133,13 @@ pub struct Session {
     /// Of the other end.
     pub name: GatewayName,
     process: Process,
-    /// It speaks version 3, and so parks answers.
-    pub parks: bool,
-    /// It speaks version 4.
-    takes_loads: bool,
+    own_name: GatewayName,
+    /// It is of 0.5.0, and speaks version 4.
+    is_old: bool,
+    region: OnceLock<Region>,
     pub loads: Loads,
     /// Whether another process may have a row with this end's name on it: a namesake, of which it may have
-    /// more than it has links to, or an heir.
+    /// more than it has links to.
     has_namesakes: Arc<AtomicBool>,
     /// With the queue of messages that cannot wait for room. Each open question has a few at most.
     wire: Option<(Sender, mpsc::UnboundedSender<Message>)>,
@@ -171,12 +192,25 @@ impl Peers {
         table: &Arc<Table>,
         parking: &Arc<Parking>,
         credentials: Credentials,
+        region: Region,
         listed: watch::Receiver<Vec<Peer>>,
     ) -> Self {
-        let whose = (&*credentials.identity().name, rand::random());
-        let own = Session::new(whose, PROTOCOL.version, None, (table, parking), Arc::default());
-        let (others, expected, is_draining, isolation) = Default::default();
-        Self { credentials, listed, own, others, expected, is_draining, isolation }
+        let name = GatewayName::of(&credentials.identity().name);
+        let own = Session::new(
+            (name, rand::random()),
+            name,
+            PROTOCOL.version,
+            None,
+            (table, parking),
+            Arc::default(),
+        );
+        own.region.get_or_init(|| region);
+        let (others, expected, isolation) = Default::default();
+        Self { credentials, listed, own, others, expected, isolation }
+    }
+
+    pub fn hosts(&self) -> Hosts {
+        Hosts { own: self.own.clone(), others: self.others.clone() }
     }
 
     /// One link to each process of that name.
@@ -187,41 +221,6 @@ impl Peers {
     /// One link to each other process.
     pub fn all(&self) -> Vec<Arc<Session>> {
         newest(self.others.lock().iter())
-    }
-
-    /// The processes that park answers, in the order in which `owner` would choose them. This one is among them.
-    fn in_line_for(&self, owner: GatewayName) -> Vec<Arc<Session>> {
-        let mut all = newest(self.others.lock().iter().chain([&self.own]).filter(|it| it.parks));
-        let rank =
-            |heir: GatewayName| *blake3::hash(format!("{owner}{heir}").as_bytes()).as_bytes();
-        all.sort_by_cached_key(|it| (it.name == owner, rank(it.name), it.process));
-        all
-    }
-
-    /// The one that parks this gateway's answers beside itself (A12).
-    pub fn heir(&self) -> Option<Arc<Session>> {
-        let stays = |it: &Arc<Session>| it.wire.is_some() && !it.is_draining.load(Relaxed);
-        self.in_line_for(self.own.name).into_iter().find(stays)
-    }
-
-    /// The others that may have a row of `owner`: those that park for it, and those that gateways have left
-    /// rows to. This one may be among them.
-    pub fn heirs_of(&self, owner: GatewayName) -> Vec<Arc<Session>> {
-        let mut parking = self.in_line_for(owner);
-        parking.retain(|it| it.name != owner);
-        parking.truncate(limits::ASKED_HEIRS);
-        let others = self.others.lock();
-        newest(
-            parking.iter().chain(others.iter().chain([&self.own]).filter(|it| it.estate.is_heir())),
-        )
-    }
-
-    /// Those that rows can be left to, in a steady order.
-    pub fn possible_heirs(&self) -> Vec<Arc<Session>> {
-        let mut all = self.all();
-        all.retain(|it| !it.is_draining.load(Relaxed));
-        all.sort_by_key(|it| it.process);
-        all
     }
 
     /// Passes words on to the rows of `owner`. False if there is no link to it.
@@ -243,7 +242,7 @@ impl Peers {
 
     /// Whether a caller could reach this gateway's rows through another, now or once a fault has passed.
     pub fn has_a_way_in(&self) -> bool {
-        let is_served = || self.others.lock().iter().any(|it| !it.is_draining.load(Relaxed));
+        let is_served = || self.others.lock().iter().any(|it| it.stays());
         // A link may end or come back between two looks.
         is_served() || self.expected_back().is_some() || is_served()
     }
@@ -261,13 +260,17 @@ impl Peers {
         self.expected.lock().iter().find(|it| is_expected(*it)).map(|(whose, _)| whose.0)
     }
 
-    pub fn is_draining(&self) -> bool {
-        self.is_draining.load(Relaxed)
+    pub fn announce_drain(&self) {
+        self.own.is_draining.store(true, SeqCst);
+        self.others.lock().iter().for_each(|it| it.send(Message::Draining));
     }
 
-    pub fn announce_drain(&self) {
-        self.is_draining.store(true, SeqCst);
-        self.others.lock().iter().for_each(|it| it.send(Message::Draining));
+    /// Forgets what nobody waits for, and has gateways of 0.5.0 go on asking this one for answers.
+    pub fn tidy(&self) {
+        for session in self.others.lock().iter() {
+            session.parcels.tidy();
+            session.is_old.then(|| session.send(Message::Bequest(Bequest::Heir)));
+        }
     }
 
     pub fn close(&self) {
@@ -353,42 +356,38 @@ impl Peers {
         let Session { table, parking, has_namesakes, .. } = &*self.own;
         let wire = Some((sender.clone(), queue));
         let session = Session::new(
-            (&peer.name, process),
+            (GatewayName::of(&peer.name), process),
+            self.own.name,
             version,
             wire,
             (table, parking),
             has_namesakes.clone(),
         );
         let (others, isolation) = (self.others.clone(), self.isolation.clone());
+        session.send(match self.own.host().region.filter(|_| !session.is_old) {
+            Some(region) => Message::Region(region),
+            None => Message::Bequest(Bequest::Heir),
+        });
         others.lock().push(session.clone());
         isolation.end();
         if let namesakes @ [_, _, ..] = &self.to(session.name)[..] {
             namesakes.iter().for_each(|it| it.send(Message::Namesake));
         }
-        let is_same = |it: &&Arc<Session>| (it.name, it.process) == (session.name, process);
+        let is_same = |it: &&Arc<Session>| it.is_of_one_process_with(&session);
         for old in others.lock().iter().rev().filter(is_same).skip(limits::LINKS_TO_A_PEER) {
             old.wire.iter().for_each(|(sender, _)| sender.close());
         }
-        if self.is_draining.load(SeqCst) {
+        if self.own.is_draining.load(SeqCst) {
             session.send(Message::Draining);
         }
         let (own, expected) = (self.own.clone(), self.expected.clone());
-        let tell_of_estate = |to: &Arc<Session>| to.send(Message::Bequest(Bequest::Heir));
-        own.estate.is_heir().then(|| tell_of_estate(&session));
+        let hosts = self.hosts();
         tokio::spawn(async move {
             let reading = async {
-                let mut told_at = None;
                 while let Ok(message) = receiver.receive().await {
-                    let Message::Bequest(bequest) = message else {
-                        session.receive(message);
-                        continue;
-                    };
-                    if let Some(token) = session.estate.receive(bequest, &own.table) {
-                        if told_at.is_none_or(|at| now() >= at + limits::TIDYING_PERIOD) {
-                            told_at = Some(now());
-                            [&own].into_iter().chain(&*others.lock()).for_each(tell_of_estate);
-                        }
-                        session.send(Message::Bequest(Bequest::Kept(token)));
+                    match message {
+                        Message::Bequest(bequest) => session.inherit(bequest, hosts.clone()),
+                        message => session.receive(message),
                     }
                 }
             };
@@ -436,19 +435,21 @@ async fn identify(mut link: Link) -> anyhow::Result<(Link, Process)> {
 
 impl Session {
     fn new(
-        (node, process): (&str, Process),
+        (name, process): Whose,
+        own_name: GatewayName,
         version: u16,
         wire: Option<(Sender, mpsc::UnboundedSender<Message>)>,
         (table, parking): (&Arc<Table>, &Arc<Parking>),
         has_namesakes: Arc<AtomicBool>,
     ) -> Arc<Self> {
-        let (name, table) = (GatewayName::of(node), table.clone());
+        let table = table.clone();
         let (parcels, questions, asked, served, estate, is_draining) = Default::default();
         Self {
             name,
             process,
-            parks: version >= 3,
-            takes_loads: version >= 4,
+            own_name,
+            is_old: version < 5,
+            region: OnceLock::new(),
             loads: Loads::default(),
             parking: parking.clone(),
             parcels,
@@ -498,20 +499,54 @@ impl Session {
 
     /// The link on which a request would take a row of the other end's.
     pub fn leg(&self, Resume { token, turn, .. }: Resume) -> Leg {
-        // Version 2 knows a row only by its token.
-        Leg {
-            owner: self.name,
-            name: if self.parks { Name::of(token) } else { Name(token.0) },
-            turn,
-        }
+        Leg { owner: self.name, name: Name::of(token), turn }
     }
 
-    /// Returns whether the other end has put a record on its disk.
-    pub(super) async fn park(self: Arc<Self>, record: Bytes) -> bool {
+    pub fn host(&self) -> Host {
+        Host { name: self.name, region: self.region.get().copied() }
+    }
+
+    /// Whether the other end is not known to be stopping.
+    pub fn stays(&self) -> bool {
+        !self.is_draining.load(Relaxed)
+    }
+
+    pub fn is_of_one_process_with(&self, other: &Self) -> bool {
+        (self.name, self.process) == (other.name, other.process)
+    }
+
+    /// Whether another gateway is worth offering a record of so many bytes.
+    pub fn may_take(&self, bytes: usize) -> bool {
+        self.stays() && self.parcels.may_take(bytes)
+    }
+
+    /// Returns whether the other end has put a record of this age on its disk.
+    pub(super) async fn park(&self, record: Bytes, age: Duration) -> bool {
+        let (bytes, told_age) =
+            (record.len(), Some(age).filter(|it| !it.is_zero() && !self.is_old));
+        let is_taken = match self.wire {
+            Some(_) => self.parcels.send(record, told_age, |it| self.carry(it)).await,
+            None => self.parking.shelf.put(record, age, Origin::Own).await,
+        };
+        self.parcels.note(bytes, is_taken);
+        is_taken
+    }
+
+    /// Which of these records another gateway has, if it can say.
+    pub(super) async fn which(&self, ids: &[Id]) -> Option<Vec<bool>> {
+        (!self.is_old).then(|| self.parcels.ask(ids.into(), |it| self.carry(it)))?.await
+    }
+
+    async fn carry(&self, parcel: Parcel) -> bool {
         let Some((sender, _)) = &self.wire else { return false };
-        let send =
-            |parcel| async { sender.send_when_ready(&Message::Parcel(parcel)).await.is_ok() };
-        self.parcels.send(record, send).await
+        sender.send_when_ready(&Message::Parcel(parcel)).await.is_ok()
+    }
+
+    fn inherit(self: &Arc<Self>, bequest: Bequest, hosts: Hosts) {
+        if let Some(parked) = self.estate.receive(bequest, self.parking.clone(), hosts) {
+            let session = self.clone();
+            tokio::spawn(async move { parked.await.map(|it| session.send(Message::Bequest(it))) });
+        }
     }
 
     /// Passes words on to the other end's rows.
@@ -521,7 +556,7 @@ impl Session {
 
     /// Tells the other end of this gateway's calls to scarce pools, unless the link's queue is full.
     pub fn report(&self, report: &Report) {
-        if let Some((sender, _)) = self.wire.as_ref().filter(|_| self.takes_loads) {
+        if let Some((sender, _)) = &self.wire {
             _ = sender.send(&Message::Loads(report.clone()));
         }
     }
@@ -537,14 +572,6 @@ impl Session {
         match &self.wire {
             Some((sender, _)) => _ = sender.send_when_ready(&message).await,
             None => self.receive(message),
-        }
-    }
-
-    /// Likewise. If the link fails, the row is offered again.
-    pub(super) async fn bequeath(&self, bequest: Bequest) {
-        self.has_namesakes.store(true, Relaxed);
-        if let Some((sender, _)) = &self.wire {
-            _ = sender.send_when_ready(&Message::Bequest(bequest)).await;
         }
     }
 
@@ -577,11 +604,6 @@ impl Session {
             Message::Answer(number, part) => {
                 let mut asked = self.asked.lock();
                 let Some(asker) = asked.get_mut(&number) else { return };
-                let part = if matches!(&part, Part::Body(it) if it.is_empty()) {
-                    Part::HandOver
-                } else {
-                    part
-                };
                 let (passed, part) = match &mut asker.lent {
                     Some(lent) => lent.offer(part),
                     None => (0, Some(part)),
@@ -620,15 +642,15 @@ impl Session {
             Message::Words(words) => {
                 words.into_iter().for_each(|(leg, word)| self.table.hear(leg, word))
             }
-            Message::Bequest(bequest) => _ = self.estate.receive(bequest, &self.table),
+            Message::Bequest(_) => {}
             Message::Parcel(parcel) => {
-                let Some((number, record)) = self.parcels.receive(parcel) else { return };
+                let Some(errand) = self.parcels.receive(parcel) else { return };
                 let session = self.clone();
                 tokio::spawn(async move {
-                    let is_kept = session.parking.shelf.put(record).await;
-                    session.send(Message::Parcel(Parcel::Receipt(number, is_kept)));
+                    session.send(Message::Parcel(errand.run(&session.parking.shelf).await));
                 });
             }
+            Message::Region(region) => _ = self.region.set(region),
             Message::Loads(report) => self.loads.hear(report),
             Message::Namesake => self.has_namesakes.store(true, Relaxed),
         }
@@ -645,12 +667,17 @@ impl Session {
         let (found, table) = (self.table.find(token), self.table.clone());
         let parked = match &found {
             Some(entry) if !entry.look(lacks) => Err(Unread::NotHere),
-            _ => self.parking.read(token, move |row| {
-                let is_longer = row.piece_at(offset).is_some();
+            _ => self.parking.read(token, offset, move |row| {
+                let is_longer = row.keeps(offset);
                 table.adopt(token, row, |earlier| is_longer && lacks(earlier))
             }),
         };
-        let missing = gateway.map_or(Part::Unknown, |_| self.missing());
+        let missing = match gateway {
+            // One of 0.5.0 would call the answer gone, though a gateway that has it may be away.
+            Some(name) if name == self.own_name && self.is_old => Part::Broken,
+            Some(name) if name == self.own_name => self.missing(),
+            _ => Part::Unknown,
+        };
         let lacking = move |why| if let Unread::NotHere = why { missing } else { Part::Broken };
         let task = match (parked, found) {
             (Ok(_), _) if self.table.is_cramped() => return Some(Part::Broken),
@@ -658,6 +685,8 @@ impl Session {
                 tokio::spawn(session.act_on(number, parked.map_err(lacking), wish, offset, tap))
             }
             (Err(why), None) => return Some(lacking(why)),
+            // Only another disk has taken it.
+            (Err(why), Some(entry)) if entry.look(lacks) => return Some(lacking(why)),
             (Err(_), Some(entry)) if entry.look(Row::place).is_some() => {
                 tokio::spawn(session.act_on(number, async { Ok(entry) }, wish, offset, tap))
             }
@@ -740,7 +769,6 @@ impl Session {
             let room = window.acquire_many(limits::RESUMED_PIECE_BYTES as u32).await;
             let (mut room, part) = (room.expect("it is never closed"), entry.read_on(tap).await?);
             let part = match part {
-                Part::HandOver | Part::LastHandOver if !self.parks => Part::Body(Bytes::new()),
                 Part::HandOver | Part::LastHandOver => part,
                 Part::Body(ref piece) => {
                     (room.split(piece.len()).expect("no piece is longer").forget(), part).1

@@ -20,9 +20,9 @@ use crate::cause::Cause;
 use crate::exchange::Trailers;
 use crate::http::Header;
 use crate::limits::{
-    ASKING_PERIOD, BEQUEST_PERIOD, DOUBTED_ROOM_SHARE, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME,
-    OWED_TAIL_BYTES, PACKED_ROW_BYTES, PACKED_TAIL_BYTES, PARKED_BYTES, RESUMED_PIECE_BYTES,
-    RESUMED_WINDOW_BYTES, ROW_BYTES, SPARE_ROOM_SHARE, SPARE_ROW_WEIGHT, TAIL_BYTES,
+    ASKING_PERIOD, DOUBTED_ROOM_SHARE, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME, OWED_TAIL_BYTES,
+    PACKED_ROW_BYTES, PACKED_TAIL_BYTES, PARKED_BYTES, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES,
+    ROW_BYTES, SPARE_ROOM_SHARE, SPARE_ROW_WEIGHT, TAIL_BYTES,
 };
 use crate::scratch::BLOCK_BYTES;
 
@@ -53,9 +53,9 @@ pub enum Part {
     Broken,
     /// What a session answers to a letter.
     Count(u64),
-    /// The call waits to hear that all before this has left. Link version 2 has an empty body for it.
+    /// The call waits to hear that all before this has left.
     HandOver,
-    /// The same, when only trailers are to follow. From link version 3 on.
+    /// The same, when only trailers are to follow.
     LastHandOver,
 }
 
@@ -120,8 +120,6 @@ pub struct Row {
     is_overdue: bool,
     /// Its call is to cost nothing (A10).
     pub is_waived: bool,
-    /// Another gateway has been asked to keep it (A11).
-    pub is_offered: bool,
     /// A later request than the call's own has taken it.
     is_resumed: bool,
     asked: Option<Instant>,
@@ -170,7 +168,6 @@ impl Row {
             word: (turn, Word::None),
             is_overdue: false,
             is_waived: false,
-            is_offered: false,
             is_resumed: false,
             asked,
             head,
@@ -195,29 +192,19 @@ impl Row {
         }
     }
 
-    /// One that another gateway has left. It needs its bytes [restored](Self::restore).
-    pub fn of(deed: Deed, now: Instant) -> Self {
-        let Deed { turn, word, head, start, sent, end, ticket, time_left } = deed;
-        let [until, latest] = [RESUME_TIME, STALL_TIME].map(|it| now + it.min(time_left));
-        let (link, tail) = (Link::Lost { until, latest }, Tail::starting_at(start));
-        let (end, ticket) = (Some((end, now)), Some(ticket));
-        let mut row = Self { link, word, tail, sent, end, ticket, ..Self::new(turn, true) };
-        row.begin(head.into());
-        row
-    }
-
-    pub fn restore(&mut self, piece: &[u8]) {
-        self.tail.push(piece, self.is_events);
-    }
-
     /// One that was parked, with all of its `body` that was.
     pub fn unparked(deed: Deed, body: &[u8], now: Instant) -> Self {
-        // Any other is parked only once all that there will be of it has been sent.
-        let is_provisional = matches!(deed.end, End::Broken) && deed.head.ticket.is_some();
-        let mut row = Self::of(Deed { time_left: STALL_TIME, ..deed }, now);
-        row.is_provisional = is_provisional;
-        row.restore(body);
-        (row.stored, row.is_sought, row.sent) = (Stored::Parked, true, row.tail.kept().start);
+        let Deed { turn, word, head, start, end, ticket, .. } = deed;
+        // Only a copy from after its call's settlement shows that there is no more.
+        let is_provisional =
+            matches!(end, End::Broken) && (head.ticket.is_some() || ticket.is_none());
+        let link = Link::Lost { until: now + RESUME_TIME, latest: now + STALL_TIME };
+        let (tail, end, ticket) = (Tail::starting_at(start), Some((end, now)), Some(ticket));
+        let mut row =
+            Self { link, word, tail, end, ticket, is_provisional, ..Self::new(turn, true) };
+        row.begin(head.into());
+        row.tail.push(body, row.is_events);
+        (row.stored, row.is_sought, row.sent) = (Stored::Parked, true, start);
         row
     }
 
@@ -257,7 +244,7 @@ impl Row {
             Extent::Kept(end) => (end.clone(), &[][..]),
             Extent::Unconfirmed(sequel) => (End::Broken, sequel.after(kept.max(start))),
         };
-        let deed = Deed { start, ..self.describe(end, Duration::ZERO)? };
+        let deed = Deed { start, ..self.describe(end)? };
         let own = Wiped(if start < kept { self.tail.read(start, usize::MAX) } else { Vec::new() });
         Some((deed, if sequel.is_empty() { own } else { Wiped([&own, sequel].concat()) }))
     }
@@ -269,45 +256,22 @@ impl Row {
         is_lacking && turn > self.turn && self.stored == Stored::Parked && !self.is_closed()
     }
 
-    /// Whether a gateway that stops should offer it to another now. Its report has had time to come.
-    pub fn is_unclaimed(&self, now: Instant) -> bool {
-        let Link::Lost { latest, .. } = self.link else { return false };
-        let is_finished = self.end.is_some() && (self.ticket.is_some() || self.packed.is_some());
-        is_finished && self.is_worth_parking() && latest + BEQUEST_PERIOD <= now + STALL_TIME
-    }
-
-    /// Begins such an offer, if it is still due.
-    pub fn deed(&mut self, now: Instant) -> Option<Deed> {
-        let (Link::Lost { latest, .. }, true) = (self.link, self.is_unclaimed(now)) else {
-            return None;
-        };
-        self.unpack_for_now();
-        self.is_offered = true;
-        self.describe(End::Broken, latest.saturating_duration_since(now))
-    }
-
-    fn describe(&self, end: End, time_left: Duration) -> Option<Deed> {
+    fn describe(&self, end: End) -> Option<Deed> {
         Some(Deed {
             turn: self.turn,
-            word: (
-                self.word.0,
-                if self.word.1 == Word::None { Word::Promised } else { self.word.1 },
-            ),
+            word: self.word,
             head: self.head()?.clone(),
             start: self.tail.kept().start,
             sent: self.sent,
             end: self.end.clone().map_or(end, |it| it.0),
             ticket: self.ticket.clone().flatten(),
-            time_left,
+            time_left: Duration::ZERO,
         })
     }
 
-    /// Its next bytes, which are none at its end. `None` if they have been dropped.
-    pub fn piece_at(&self, offset: u64) -> Option<Vec<u8>> {
-        let kept = self.tail.kept();
-        let read = || self.tail.read(offset, RESUMED_PIECE_BYTES);
-        (!self.is_closed() && self.packed.is_none() && offset >= kept.start)
-            .then(|| if offset < kept.end { read() } else { Vec::new() })
+    /// Whether no byte from `offset` on has been dropped.
+    pub fn keeps(&self, offset: u64) -> bool {
+        offset >= self.kept().start
     }
 
     /// All that it takes.
@@ -352,8 +316,8 @@ impl Row {
         self.place().is_none().then(|| self.unpack_for_now());
     }
 
-    /// Packs it, and says how many bytes it would stow. Only one that has arrived may, since parking and a
-    /// bequest need the bytes at once.
+    /// Packs it, and says how many bytes it would stow. Only one that has arrived may, since parking
+    /// needs the bytes at once.
     pub fn pack_for_stowing(&mut self) -> Option<usize> {
         self.has_arrived().then(|| self.pack())?;
         self.packed.as_ref().map(Packed::memory).filter(|bytes| *bytes > 0)
@@ -552,13 +516,17 @@ impl Row {
         self.end.is_some() && self.goes_at().is_some() && self.sent == self.tail.kept().end
     }
 
-    /// Whether a gateway that drains must stay for it, until another keeps it. Each sign of life begins the wait anew.
-    pub fn holds_up_a_drain(&self, now: Instant) -> bool {
+    /// Whether a gateway that drains must stay for it. Each sign of life begins the wait anew, if there `is_a_way_in`.
+    pub fn holds_up_a_drain(&self, now: Instant, is_a_way_in: bool) -> bool {
         let wait = if self.is_delivered() { LAST_RESUMES_TIME } else { RESUME_TIME };
         let is_quiet = self.goes_at().is_some_and(|at| at + wait <= now + RESUME_TIME);
-        self.is_paid
-            && !self.is_closed()
-            && (!is_quiet || self.is_cut_off() || self.awaits_a_disk())
+        let is_needed = match self.stored {
+            _ if self.goes_at().is_none() || self.awaits_a_disk() => true,
+            Stored::Parked => false,
+            Stored::Refused if !is_a_way_in => !is_quiet && self.is_in_doubt(),
+            _ => is_a_way_in && (!is_quiet || self.is_cut_off()),
+        };
+        self.is_paid && !self.is_closed() && is_needed
     }
 
     /// Takes in what is heard of the link with this turn. Words can be repeated, and overtake each other.
@@ -606,7 +574,7 @@ impl Row {
         let Link::Lost { latest, .. } = self.link else { return None };
         let is_worth_it = match self.is_in_doubt() {
             // Its going would be the gateway's own fault. New calls are refused for the room instead (A7).
-            true if !self.is_delivered() => true,
+            true if !self.is_delivered() || self.awaits_a_disk() => true,
             true => used < room || doubted < room / DOUBTED_ROOM_SHARE,
             false => self.fits_spare([used, doubted, room]) && self.place().is_none(),
         };
@@ -859,11 +827,12 @@ mod tests {
         }
         let [left, heard, unsent, linked] = &mut rows;
         unsent.hear(1, Word::Left);
-        [&mut *left, heard].into_iter().for_each(|row| row.stored = Stored::Parked);
+        [&mut *left, heard].into_iter().for_each(|row| row.hear(1, Word::Arrived));
         assert!(left.has_sent_all(1) && heard.has_sent_all(1) && linked.has_sent_all(1));
         [left, heard, unsent].into_iter().for_each(|row| row.leave(1, start, RESUME_TIME));
         rows[1].ask(0, 0, false, start + 5 * SECOND);
-        let at = |time| rows.each_ref().map(|row| row.holds_up_a_drain(start + SECOND * time));
+        let at =
+            |time| rows.each_ref().map(|row| row.holds_up_a_drain(start + SECOND * time, true));
         assert_eq!(at(19), [true; 4]);
         assert_eq!(at(20), [false, true, true, true]);
         assert_eq!(at(25), [false, false, true, true]);
@@ -879,10 +848,20 @@ mod tests {
             row.hear(2, Word::Promised);
             row.leave(2, start, RESUME_TIME);
             row.hear(1, word);
-            assert!(row.holds_up_a_drain(late));
+            assert!(row.holds_up_a_drain(late, true));
             [word, Word::Promised].into_iter().for_each(|word| row.hear(2, word));
-            assert!(!row.holds_up_a_drain(late));
+            assert!(!row.holds_up_a_drain(late, true));
         }
+    }
+
+    #[test]
+    fn a_drain_waits_for_a_disk_even_if_no_caller_can_come_and_for_no_caller_once_a_disk_has_it() {
+        let (mut row, now) = (begun(), Instant::now());
+        row.end(Some(Trailers::default()), now);
+        row.leave(1, now, RESUME_TIME);
+        assert!(row.becomes_due() && row.holds_up_a_drain(now + 5 * RESUME_TIME, false));
+        row.stored = Stored::Parked;
+        assert!(!row.holds_up_a_drain(now, true));
     }
 
     #[test]
@@ -895,9 +874,7 @@ mod tests {
         assert_eq!((deed.start, &*body), (2, &b"23456789"[..]));
         assert_eq!(row.copy(Extent::Kept(End::Broken)).unwrap().0.start, 0);
 
-        let mut copy = Row::unparked(deed, &body, now);
-        assert!(!copy.lacks(2, 10));
-        copy.is_provisional = true;
+        let copy = Row::unparked(deed, &body, now);
         assert_eq!([1, 2, 9, 10, 11].map(|at| copy.lacks(2, at)), [true, false, false, true, true]);
     }
 

@@ -158,12 +158,6 @@ impl Table {
         Arc::new(Entry { token, room, shared })
     }
 
-    /// Keeps another gateway's row, if one of its own would get overtime. An earlier copy will do.
-    pub fn inherit(&self, token: Token, row: Row) -> bool {
-        let has_room = row.overtime(now(), self.rooms[1].usage()).is_some();
-        has_room.then(|| self.watch(&self.adopt(token, row, |_| false))).is_some()
-    }
-
     /// Keeps a finished row that has no link, unless an open one is here that it does not `supersede`.
     /// Returns whichever stays.
     pub fn adopt(&self, token: Token, row: Row, supersedes: impl Fn(&Row) -> bool) -> Arc<Entry> {
@@ -208,24 +202,6 @@ impl Table {
         due
     }
 
-    /// Drops a row that another gateway keeps, unless a request has taken it. It is not closed, since one
-    /// that has just found it would then be told that it is gone.
-    pub fn give_up(&self, token: Token) {
-        let name = Name::of(token);
-        let entries = &mut self.shard(name).lock().entries;
-        if entries.get(&name).is_some_and(|it| it.look(Row::has_no_reader)) {
-            entries.remove(&name);
-        }
-    }
-
-    /// The rows that are [unclaimed](Row::is_unclaimed), those in doubt first.
-    pub fn unclaimed(&self) -> Vec<Arc<Entry>> {
-        let (mut found, now) = (Vec::new(), now());
-        self.each(|it| found.extend(it.look(|row| row.is_unclaimed(now)).then(|| it.clone())));
-        found.sort_by_cached_key(|it| !it.look(Row::is_in_doubt));
-        found
-    }
-
     pub fn find(&self, token: Token) -> Option<Arc<Entry>> {
         let entry = self.named(Name::of(token))?;
         entry.counted(&mut entry.shared.lock().row, Row::unpack);
@@ -234,9 +210,7 @@ impl Table {
 
     /// As [`Row::hear`]. It leaves a packed row packed.
     pub fn hear(&self, Leg { name, turn, .. }: Leg, word: Word) {
-        // A gateway of link version 2 names a row by its token.
-        let entry = self.named(name).or_else(|| self.named(Name::of(Token(name.0))));
-        let Some(entry) = entry else { return };
+        let Some(entry) = self.named(name) else { return };
         let fits = entry.change(|row| (row.hear(turn, word), row.fits_spare(entry.room.usage())).1);
         if word == Word::Arrived && !fits {
             self.shard(name).lock().arrived.push(Arc::downgrade(&entry));
@@ -374,10 +348,9 @@ impl Table {
         }
     }
 
-    /// Closes the rows that have no link, but for those that are about to be parked.
-    pub fn close_lost(&self) {
-        let is_lost = |row: &Row| row.has_no_reader() && !row.awaits_a_disk();
-        self.each(|entry| entry.change(|row| _ = is_lost(row).then(|| row.close(Cause::Gateway))));
+    /// Closes the rows of free calls that have no link.
+    pub fn close_lost_free_rows(&self) {
+        self.retain(false, |row| !row.has_no_reader());
     }
 
     /// As [`Row::waive`].
@@ -385,10 +358,11 @@ impl Table {
         self.each(|entry| entry.change(Row::waive));
     }
 
-    /// Whether any paid answer is still likely to be resumed.
-    pub fn has_answers(&self) -> bool {
+    /// Whether any row [holds up a drain](Row::holds_up_a_drain).
+    pub fn has_answers(&self, is_a_way_in: bool) -> bool {
         let now = now();
-        let is_open = |entry: &Arc<Entry>| entry.shared.lock().row.holds_up_a_drain(now);
+        let is_open =
+            |entry: &Arc<Entry>| entry.shared.lock().row.holds_up_a_drain(now, is_a_way_in);
         self.shards.iter().any(|shard| shard.lock().entries.values().any(is_open))
     }
 
@@ -686,6 +660,7 @@ mod tests {
         for entry in (0..50).map(|number| chat(&table, number)) {
             events.iter().for_each(|event| send(&entry, event));
             entry.write(|row| (row.end(Some(trailers.clone()), now()), row.ticket = Some(None)));
+            entry.write(|row| row.stored = Stored::Refused);
             table.leave(&entry, 1, RESUME_TIME);
             unpacked += entry.write(|row| row.memory());
             entry.pack_if_crowded();
@@ -857,6 +832,7 @@ mod tests {
             let entry = row(&table, number, 16_000, 0);
             let word = if number.is_multiple_of(2) { Word::Promised } else { Word::Arrived };
             entry.write(|row| (row.end(Some(Trailers::default()), now()), row.hear(1, word)));
+            entry.write(|row| row.stored = Stored::Refused);
             table.leave(&entry, 1, RESUME_TIME);
             entry
         };
@@ -868,6 +844,17 @@ mod tests {
         assert_eq!([0, 1].map(|first| kept(first).count()), [20, 0]);
         table.expire(now() + STALL_TIME);
         assert_eq!(table.rooms[1].doubted.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn a_row_that_waits_for_a_disk_stays_however_full_the_memory_is() {
+        let table = Table::new();
+        let entry = row(&table, 0, 999, 0);
+        entry.write(|row| row.end(Some(Trailers::default()), now()));
+        table.leave(&entry, 1, RESUME_TIME);
+        table.fit(0, usize::MAX);
+        table.expire(now() + 2 * RESUME_TIME);
+        assert!(!entry.look(Row::is_closed));
     }
 
     /// It returns no waybills. Here no disk takes the answer either.
@@ -896,7 +883,7 @@ mod tests {
             tokio::time::advance(RESUME_TIME).await;
             table.expire(now());
         }
-        assert!(!table.has_answers(), "the gateway still waits");
+        assert!(!table.has_answers(true), "the gateway still waits");
     }
 
     #[test]
@@ -905,7 +892,9 @@ mod tests {
         let (table, second) = (Table::new(), Duration::from_secs(1));
         let (rows, before) = ([0, 1, 2].map(|number| row(&table, number, 999, 0)), now());
         rows.iter().for_each(|it| it.write(|row| row.end(Some(Trailers::default()), now())));
-        rows.iter().for_each(|it| it.write(|row| row.hear(1, Word::Left)));
+        rows.iter().for_each(|it| {
+            it.write(|row| (row.hear(1, Word::Left), row.stored = Stored::Refused).0)
+        });
         table.fit(0, usize::MAX);
         rows[..2].iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
         table.leave(&rows[2], 1, STALL_TIME);
@@ -919,7 +908,7 @@ mod tests {
             .for_each(|it| it.write(|row| _ = (row.has_sent_all(3), row.hear(3, Word::Left))));
         rows.into_iter().for_each(|it| table.leave(&it, 3, RESUME_TIME));
         table.expire(now() + RESUME_TIME);
-        assert!(!table.has_answers() && table.memory() == 0);
+        assert!(!table.has_answers(true) && table.memory() == 0);
     }
 
     #[test]

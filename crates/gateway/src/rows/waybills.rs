@@ -32,7 +32,7 @@ pub struct Leg {
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum Word {
     None,
-    /// The same, but a gateway of link version 2 takes only this for doubt.
+    /// The same, in the links and records of 0.5.0.
     Promised,
     /// It has closed the link itself, or cannot say. Either way it is not known to be cut off.
     Left,

@@ -7,6 +7,7 @@ mod affinity;
 mod breaks;
 mod cheats;
 mod client;
+mod copies;
 mod folded;
 mod generations;
 mod handshakes;

@@ -403,8 +403,8 @@ async fn only_a_gateway_may_ask_another_about_its_rows() {
     let (heartbeat, max_message, max_queued) = (Duration::from_secs(9), 999, 999);
     let rows = Protocol {
         name: "rows",
-        version: 2,
-        oldest_version: 2,
+        version: 4,
+        oldest_version: 4,
         max_message,
         max_queued,
         heartbeat,
@@ -420,6 +420,8 @@ async fn only_a_gateway_may_ask_another_about_its_rows() {
         _ = (soon(link.receiver.receive::<u64>()).await, link.sender.send(&7u64));
         // The first kind of message, with zeros for its number, its wish, its token and the rest.
         _ = link.sender.send(&[0u8; 22]);
+        // A gateway of that version is first told to ask this one for any answer.
+        _ = soon(link.receiver.receive::<[u8; 2]>()).await;
         let answer = soon(link.receiver.receive::<[u8; 3]>()).await.ok();
         assert_eq!(answer, (role == Role::Gateway).then_some([1, 0, 0]), "{role}");
     }

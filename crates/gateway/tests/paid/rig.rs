@@ -272,6 +272,7 @@ impl Rig {
             self.authority.credentials(&format!("gateway-{port}"), Role::Gateway).unwrap();
         let mut config = quietmeter_gateway::Config {
             listen: listen.clone(),
+            region: "here".into(),
             threads: 3,
             memory: quietmeter_gateway::DEFAULT_MEMORY,
             data_dir: Some(self.files.path().join(format!("gateway-{port}"))),

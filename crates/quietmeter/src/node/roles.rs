@@ -65,6 +65,7 @@ fn gateway(bundle: Bundle, data_dir: Option<PathBuf>) -> Result<quietmeter_gatew
     let threads = threads(&bundle, process::cores());
     let config = quietmeter_gateway::Config {
         listen: listen(&bundle),
+        region: node.region.to_string(),
         tls: node.tls.as_ref().map(|tls| public_tls(&bundle, tls)).transpose()?,
         threads,
         deployment,

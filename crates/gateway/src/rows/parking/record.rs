@@ -8,6 +8,7 @@
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use quietmeter_protocol::Token;
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::limits::{LEAST_RECORD_BYTES, PARKED_BYTES, RECORD_STEP_BYTES};
@@ -16,17 +17,32 @@ use crate::rows::waybills::Name;
 use crate::rows::wiped::Wiped;
 
 /// What a record begins with, which is all that can be read of it without its token.
-pub const LABEL_BYTES: usize = 20;
-const CLEAR_BYTES: usize = LABEL_BYTES + 16;
+pub const LABEL_BYTES: usize = SALT_AT + 16;
+const SALT_AT: usize = 20;
 const TAG_BYTES: usize = 16;
 /// A head and what zstd adds take far less than a step.
 pub const MOST_BYTES: usize = PARKED_BYTES + RECORD_STEP_BYTES;
 
-/// The name and the length of the record that begins with `bytes`, if one can.
-pub fn label(bytes: &[u8]) -> Option<(Name, usize)> {
-    let (name, rest) = bytes.split_first_chunk()?;
-    let length = u32::from_le_bytes(*rest.first_chunk()?) as usize;
-    (length <= MOST_BYTES && padded(length) == length).then_some((Name(*name), length))
+/// Tells a record from all others, also those of the same answer: the starts of its name and of its salt.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Id(pub u64, pub u32);
+
+impl Id {
+    pub fn start_of(Name(name): Name) -> u64 {
+        u64::from_le_bytes(*name.first_chunk().expect("a name is longer"))
+    }
+}
+
+/// That of the answer in the record that begins with `bytes`.
+pub fn name(bytes: &[u8]) -> Option<Name> {
+    bytes.first_chunk().copied().map(Name)
+}
+
+/// The id and the length of the record that begins with `bytes`, if one can.
+pub fn label(bytes: &[u8]) -> Option<(Id, usize)> {
+    let number = |at: usize| bytes.get(at..)?.first_chunk().copied().map(u32::from_le_bytes);
+    let (id, length) = (Id(Id::start_of(name(bytes)?), number(SALT_AT)?), number(16)? as usize);
+    (length <= MOST_BYTES && padded(length) == length).then_some((id, length))
 }
 
 /// Nearly every chat then has the least size.
@@ -52,31 +68,29 @@ pub fn seal(token: Token, deed: &Deed, body: &[u8]) -> Vec<u8> {
     let text = Wiped([&deed, body].concat());
     let frame = Zeroizing::new(zstd::bulk::compress(&text, 1).expect("it makes room"));
     let (length, salt) =
-        (padded(CLEAR_BYTES + frame.len() + TAG_BYTES), rand::random::<[u8; 16]>());
+        (padded(LABEL_BYTES + frame.len() + TAG_BYTES), rand::random::<[u8; 16]>());
     let mut record = Vec::with_capacity(length);
     for part in [&Name::of(token).0[..], &(length as u32).to_le_bytes(), &salt, &frame] {
         record.extend_from_slice(part);
     }
     record.resize(length - TAG_BYTES, 0);
-    let ((clear, text), (key, nonce)) = (record.split_at_mut(CLEAR_BYTES), cipher(token, &salt));
+    let ((clear, text), (key, nonce)) = (record.split_at_mut(LABEL_BYTES), cipher(token, &salt));
     let tag = key.seal_in_place_separate_tag(nonce, Aad::from(clear), text).expect("it is short");
     record.extend_from_slice(tag.as_ref());
     record
 }
 
 /// `None` if it is damaged, or another token's.
-pub fn open(token: Token, record: Vec<u8>) -> Option<(Deed, Zeroizing<Vec<u8>>)> {
+pub fn open(token: Token, record: Vec<u8>) -> Option<(Deed, Wiped)> {
     let mut record = Zeroizing::new(record);
-    let (clear, text) = record.split_at_mut_checked(CLEAR_BYTES)?;
-    let (key, nonce) = cipher(token, &clear[LABEL_BYTES..]);
+    let (clear, text) = record.split_at_mut_checked(LABEL_BYTES)?;
+    let (key, nonce) = cipher(token, &clear[SALT_AT..]);
     let text = key.open_in_place(nonce, Aad::from(clear), text).ok()?;
     let frame = &text[..zstd::zstd_safe::find_frame_compressed_size(text).ok()?];
     let length = zstd::zstd_safe::get_frame_content_size(frame).ok()??.min(MOST_BYTES as u64);
-    let mut text = Zeroizing::new(zstd::bulk::decompress(frame, length as usize).ok()?);
+    let text = Wiped(zstd::bulk::decompress(frame, length as usize).ok()?);
     let (deed, body) = postcard::take_from_bytes(&text).ok()?;
-    let before_the_body = text.len() - body.len();
-    text.drain(..before_the_body);
-    Some((deed, text))
+    Some((deed, Wiped(body.into())))
 }
 
 #[cfg(test)]
@@ -115,7 +129,9 @@ pub mod tests {
         let (token, body) = (Token([7; 16]), noise(999));
         let sealed = record(7, &body);
         assert!(*open(token, sealed.clone()).unwrap().1 == body);
-        assert!(label(&sealed) == Some((Name::of(token), sealed.len())));
+        assert!(
+            name(&sealed) == Some(Name::of(token)) && label(&sealed).unwrap().1 == sealed.len()
+        );
         for stranger in [Token([8; 16]), Token(Name::of(token).0)] {
             assert!(open(stranger, sealed.clone()).is_none());
         }
@@ -127,9 +143,9 @@ pub mod tests {
         assert!(!sealed.windows(8).any(|it| it == [7; 8] || it == &body[..8] || it == [0; 8]));
         let again = record(7, &body);
         assert!(
-            sealed[LABEL_BYTES..]
+            sealed[SALT_AT..]
                 .chunks(8)
-                .zip(again[LABEL_BYTES..].chunks(8))
+                .zip(again[SALT_AT..].chunks(8))
                 .filter(|it| it.0.len() == 8)
                 .all(|(a, b)| a != b)
         );
