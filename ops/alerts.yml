@@ -153,6 +153,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot pass a resumed answer on from every gateway"
           runbook: docs/recover.md#gatewaysunlinked
+      - alert: CannotPark
+        expr: >-
+          avg_over_time(quietmeter_gateway_cannot_park[5m]) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot keep undelivered answers on its disk"
+          runbook: docs/recover.md#cannotpark
       - alert: PaidCallsCut
         expr: >-
           increase(quietmeter_gateway_evictions_total{paid="true"}[15m]) > 0

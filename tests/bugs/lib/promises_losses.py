@@ -47,8 +47,6 @@ def cause_of_loss(check, call, runs):
     drained = {name: fault for fault in faults if fault.get("how") == "drain" for name in fault["down"]}
     if wallet in drained and call["ended"] - drained[wallet]["start"] >= STOPPING:
         return "it outlasted a stopping proxy"
-    if gateways & drained.keys():  # A11: any other may be the heir.
-        gateways |= {name for name in check.r["regions"] if name.startswith("gateway")}
     for death in (fault for fault in faults if kills(fault, gateways)):
         died = death["held"] or death["end"]
         has_just_ended = any(death["start"] - UNPARKED < (run["ended"] or 1e9) < died for run in runs)

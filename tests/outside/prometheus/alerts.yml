@@ -33,6 +33,7 @@ tests:
       - {series: 'quietmeter_ready{instance="g"}', values: 1x120}
       - {series: 'quietmeter_info{instance="g",role="gateway"}', values: 1x120}
       - {series: 'quietmeter_gateway_prices_id{instance="g"}', values: 7x120}
+      - {series: 'quietmeter_gateway_cannot_park{instance="g"}', values: 0x10 1 0x10 1x100}
       - {series: 'quietmeter_gateway_prices_id{instance="h"}', values: 7x20 8x100}
       - {series: 'quietmeter_ledger_leader{instance="l"}', values: 1x120}
       - {series: 'quietmeter_ledger_audit_failed{instance="l"}', values: 0x20 1x100}
@@ -60,6 +61,7 @@ tests:
           - {labels: '{alertname="AuditOverdue"}', value: 1}
           - {labels: '{alertname="BackupOld"}', value: 1}
           - {labels: '{alertname="BillingCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="CannotPark"}', value: 1}
           - {labels: '{alertname="CertificateExpiring"}', value: 1}
           - {labels: '{alertname="CertificateRevoked"}', value: 1}
           - {labels: '{alertname="DiskKeepsFailing"}', value: 1}

@@ -442,6 +442,10 @@ impl NodeCommand {
             (NodeRole::Billing, _) => {
                 bail!("the ledger does not follow a billing node: just start or stop it")
             }
+            (NodeRole::Gateway, _) => bail!(
+                "the ledger does not follow a gateway: just start it, or stop it with SIGTERM and wait \
+                 for it to end. It first leaves its parked answers to the gateways that are running"
+            ),
             (role, _) => bail!("a {role} holds no state: just start or stop it"),
         }
         print(format!("the ledger has taken the change; `quietmeter status` follows {name}"))

@@ -1,4 +1,4 @@
-//! What the gateways' metrics say that their readiness does not: their backends, and their prices.
+//! What the gateways' metrics say that their readiness does not: their backends, their prices and their disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,7 +62,17 @@ pub fn concerns(pages: &[Page]) -> Vec<Concern> {
             advice,
         ));
     }
+    concerns.extend(cannot_park(pages));
     concerns
+}
+
+fn cannot_park(pages: &[Page]) -> Option<Concern> {
+    let cannot = pages.iter().filter(|it| it.figure("quietmeter_gateway_cannot_park") == Some(1.0));
+    let names = Vec::from_iter(cannot.map(|it| &*it.node.name));
+    let advice = "Its disk is full, fails or hangs, so a paid answer that it cannot deliver has only other \
+                  gateways' disks. Its log says why: see CannotPark in docs/recover.md.";
+    (!names.is_empty())
+        .then(|| degraded(format!("{} cannot park answers", some_of(&names)), advice))
 }
 
 fn label<'a>(labels: &'a str, name: &str) -> Option<&'a str> {
