@@ -37,6 +37,8 @@ A model that wrote none of it read the record, the spill and the early end of a 
 
 ## The heir
 
+[Finding an answer by its name](finding-parked-answers.md) has since replaced this, and bequests.
+
 A gateway that stops already [left rows to another](bugs/gateway-waits-for-reports.md), in the clear and in memory, and each heir told all gateways to ask it. With parking every gateway is always an heir, and one death would send each
 resume to all 48. So a hash of the two names ranks a gateway's heirs. It uses the first that is up, and a search asks the first three. The heir gets the sealed record, 4 KiB and not a chat's 80 kB, and cannot read it.
 

@@ -552,3 +552,9 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`renew` passed over every provider but one](renew-passes-over-other-providers.md)
 - [A direct wallet waits 15 s to connect to a silent gateway](direct-wallet-waits-to-connect.md)
 - [A rotation pauses an allowance's owner for 25 s](rotation-pauses-an-owner.md)
+- [An answer was parked where nobody asked, and called gone](answer-parked-where-nobody-asks.md)
+- [Replacing gateways by the manual lost what they had parked](replacing-gateways-loses-parked-answers.md)
+- [A burst of answers was parked nowhere](burst-is-parked-nowhere.md)
+- [A stopping gateway cancelled a running job, and charged for it](stopping-gateway-destroys-paid-job.md)
+- [A tunnel's close confirmed an answer that it had not delivered](tunnels-close-confirms-answer.md)
+- [A hung disk or a deleted directory stopped parking, unseen](troubled-disk-stops-parking.md)
