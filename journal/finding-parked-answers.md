@@ -36,10 +36,11 @@ A gateway learns the others' regions on its links, in the first message of versi
 ## The model
 
 `rows/search/model.rs` runs the real rules on 3 to 9 gateways in up to three regions. Each step is one message or one write, amid crashes, stops, full disks, wiped disks and replacements.
-It checks that a kept answer is never called gone, that a stop leaves two copies where it can, that copies span regions, and that a healed cluster tells the truth. 100,000 seeds take about a second. It catches seven planted mistakes, four of them 0.5.0's rules.
+It checks that a kept answer is never called gone, that a stop leaves two copies where it can, that copies span regions, and that a healed cluster tells the truth. 100,000 seeds take about five seconds, and 3 million pass. It catches seven planted mistakes, four of them 0.5.0's rules.
 
-**It found one in my first rules,** which passed 3,000 seeds. The last round left out the named gateway, since that had just said no. But a gateway that stops can give its copy to the named one in between, and be retired before the last round begins.
-So the last round asks all again. The first round still matters: an owner with no disk must say no *before* the others are asked, or its row could move from its memory to their disks unseen.
+**It found one in my first rules,** which passed 3,000 seeds and failed seed 27,028. A search that named no gateway asked everyone once. An owner with a full disk can park on one that has already said no, and forget its row before it is asked itself.
+So the last round begins only after the owner has said no, and with no name everyone is asked twice. That happens only if all said no the first time.
+I had first blamed another hole, seen by reading, and mended that in vain: the last round left out the named gateway, to which one that stops may have given its copy in between.
 
 The design asked that "gone" also need a settled spend. A resume names no spend, so a gateway cannot know. A named gateway that lacks the row has ended the call, which is as good. Without a name the reply is `answer_unreachable` with no gateway,
 and the wallet joins that with its own look-up. A named gateway that has been retired never answers, so its lost answer is "out of reach" until the wallet gives up. It might be one that is merely missing from a stale list.

@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model), by reading.
 
-**How it showed.** With one gateway's syncs hanging, its answers held all of its room for parking for 30 s each, though the other gateway's disk was idle. After `parked/` was deleted, a gateway parked nothing on its own disk until its next start, which for a lone gateway is nothing at all. `status` was healthy in both cases.
+**How it showed.** With one gateway's syncs hanging, its answers could hold its room for parking for 30 s each. That lost no answer in the script below, on 0.5.0. After `parked/` was deleted, a gateway parked nothing on its own disk until its next start, and a lone one lost 72 of 72 answers. `status` was healthy in both cases.
 
 **Cause.** Parking waited for both disks. The directory was made once, at the start.
 

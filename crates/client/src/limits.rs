@@ -20,6 +20,8 @@ pub const PACKET_BYTES: usize = 400;
 pub const CONNECT_TIME: Duration = Duration::from_secs(15);
 /// How long the reply to a `GET` may stall.
 pub const READ_TIME: Duration = Duration::from_secs(10);
+/// How long the end of a reply waits for the kernel to take the request that confirms it.
+pub const LAST_REQUEST_TIME: Duration = Duration::from_secs(1);
 /// [`HEDGE`] through SOCKS5, where each request may wait for a new circuit.
 pub const PROXIED_HEDGE: Duration = Duration::from_secs(4);
 /// How many such waits the first try at a relay or at a sector's own name gets to connect.

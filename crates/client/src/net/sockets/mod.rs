@@ -2,21 +2,16 @@
 
 mod kept;
 mod proxy;
+mod single;
 mod tls;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http::header::{CONNECTION, CONTENT_TYPE, HOST};
-use http::{HeaderValue, Request, Response};
-use http_body_util::{BodyExt, Full};
-use hyper::body::Body as _;
-use hyper::client::conn::http1::{self, SendRequest};
-use hyper_util::rt::TokioIo;
+use http::{Request, Response};
 use quietmeter_client_core::address::Address;
 use quietmeter_client_core::error::Result;
 use quietmeter_client_core::options::Options;
-use quietmeter_protocol::api::{DEPLOYMENT_PATH, GATEWAY_HEADER, SEALED_REPLY_TYPE};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Notify;
 
@@ -25,7 +20,6 @@ use self::proxy::Proxies;
 use self::tls::Tls;
 use super::pulse::Peers;
 use super::{Body, Piece, Pulse, describe};
-use crate::limits::READ_TIME;
 use crate::net::round::Miss;
 use crate::net::route::Route;
 
@@ -48,7 +42,7 @@ struct Reached {
 
 /// Good for one request.
 pub enum Connection {
-    Single(SendRequest<Full<Bytes>>, HeaderValue, Pulse),
+    Single(single::Connection, Pulse),
     Kept(kept::Stream),
 }
 
@@ -93,10 +87,7 @@ impl Connector {
 
 impl Connection {
     async fn single(Reached { stream, pulse, .. }: Reached, to: &Address) -> Result<Self, Miss> {
-        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await.map_err(describe)?;
-        // It ends, and hangs up, when the reply is finished or dropped.
-        tokio::spawn(driver);
-        Ok(Self::Single(sender, to.authority.clone(), pulse))
+        Ok(Self::Single(single::Connection::over(stream, to).await.map_err(describe)?, pulse))
     }
 
     pub fn pulse(&self) -> Pulse {
@@ -114,54 +105,27 @@ impl Connection {
         }
     }
 
-    pub async fn send(self, mut request: Request<Bytes>) -> Result<Response<Body>, String> {
+    pub async fn send(self, request: Request<Bytes>) -> Result<Response<Body>, String> {
         match self {
-            Self::Single(mut sender, authority, _) => {
-                request.headers_mut().insert(HOST, authority.clone());
-                let reply = sender.send_request(request.map(Full::new)).await.map_err(describe)?;
-                let may_be_kept = reply.headers().contains_key(GATEWAY_HEADER)
-                    || reply.headers().get(CONTENT_TYPE).is_some_and(|it| it == SEALED_REPLY_TYPE);
-                let last = may_be_kept.then(|| LastRequest(sender, authority).into());
-                Ok(reply.map(|body| Body::Incoming(Incoming::Single(body, last))))
+            Self::Single(connection, _) => {
+                let reply = connection.send(request).await.map_err(describe)?;
+                Ok(reply.map(|body| Body::Incoming(Incoming::Single(body))))
             }
             Self::Kept(stream) => stream.send(request).await,
         }
     }
 }
 
-/// Tells a gateway or a relay that all of a reply has arrived, so that it need not be parked (A9). A close would not,
-/// since a tunnel closes too. Every wallet sends the same.
-pub struct LastRequest(SendRequest<Full<Bytes>>, HeaderValue);
-
-impl LastRequest {
-    fn send(self) {
-        let Self(mut sender, authority) = self;
-        let request =
-            Request::head(DEPLOYMENT_PATH).header(HOST, authority).header(CONNECTION, "close");
-        let request = request.body(Full::default()).expect("it is well formed");
-        tokio::spawn(tokio::time::timeout(READ_TIME, async move {
-            sender.ready().await?;
-            sender.send_request(request).await.map(drop)
-        }));
-    }
-}
-
 /// The body of a reply, as its connection brings it.
 pub enum Incoming {
-    Single(hyper::body::Incoming, Option<Box<LastRequest>>),
+    Single(single::Body),
     Kept(kept::Body),
 }
 
 impl Incoming {
     pub async fn frame(&mut self) -> Piece {
         match self {
-            Self::Single(body, last) => {
-                let frame = body.frame().await.transpose().map_err(describe)?;
-                let has_ended =
-                    frame.as_ref().is_none_or(|it| it.is_trailers()) || body.is_end_stream();
-                last.take_if(|_| has_ended).into_iter().for_each(|it| it.send());
-                Ok(frame)
-            }
+            Self::Single(body) => body.frame().await.map_err(describe),
             Self::Kept(body) => body.frame().await.map_err(describe),
         }
     }

@@ -27,6 +27,9 @@ enum Round {
     First,
     Likely,
     Everyone,
+    /// A row may leave its gateway's memory for another's disk in mid-round. So the last round begins only once its
+    /// gateway has said no, and that may be any if none is named.
+    EveryoneAgain,
     Verdict,
 }
 
@@ -63,20 +66,25 @@ impl Search {
     ) -> Step {
         let mut others = linked.to_vec();
         others.retain(|it| !self.doubted.contains(&it.name));
+        let everyone = || Step::Ask(others.iter().map(|it| it.name).collect());
         let (round, step) = match (self.round, self.named) {
             (Round::First, Some(named)) => (Round::Likely, Step::Ask(vec![named])),
             (Round::First, None) => (Round::Everyone, Step::Ask(vec![self.own])),
             (Round::Likely, named) => {
-                others.retain(|it| Some(it.name) != named);
+                let others = others.iter().copied().filter(|it| Some(it.name) != named).collect();
                 (Round::Everyone, Step::Ask(places::likely(self.answer, others)))
             }
+            (Round::EveryoneAgain, _) if !self.doubted.is_empty() => {
+                (Round::Verdict, Step::OutOfReach(self.doubted[0]))
+            }
             // Those that were asked before are asked again, since one that has now left may have given them its copy.
-            (Round::Everyone, named) => match widen() {
+            (Round::Everyone | Round::EveryoneAgain, named) => match widen() {
                 Some(absent) => {
                     self.doubted.extend(absent);
-                    (Round::Verdict, Step::Ask(others.iter().map(|it| it.name).collect()))
+                    let is_last = named.is_some() || matches!(self.round, Round::EveryoneAgain);
+                    (if is_last { Round::Verdict } else { Round::EveryoneAgain }, everyone())
                 }
-                None => (Round::Everyone, named.map_or(Step::TooMany, Step::OutOfReach)),
+                None => (self.round, named.map_or(Step::TooMany, Step::OutOfReach)),
             },
             (Round::Verdict, named) => {
                 let otherwise = if named.is_some() { Step::Gone } else { Step::Nowhere };
