@@ -9,6 +9,7 @@ use futures_util::future::try_join_all;
 use quietmeter::fetch;
 use quietmeter_lab::{CHAT, Testbed, chat};
 use quietmeter_wallet::{Setup, Wallet};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
@@ -143,7 +144,10 @@ impl User {
             self.ask(&proxy, CHAT, self.app.chat).await?;
             self.ask(&proxy, MESSAGES, self.app.stream).await?;
         }
-        child.kill().await?;
+        // A kill would cut the last call off before its ticket, and so before its last request.
+        let pid = child.id().and_then(|it| Pid::from_raw(it as i32)).context("serve ended")?;
+        kill_process(pid, Signal::TERM)?;
+        child.wait().await?;
         Ok(())
     }
 }
