@@ -32,8 +32,10 @@ pub struct Body {
     frames: Incoming,
     farewell: Option<Farewell>,
     /// Its end, while the last request is being written.
-    ending: Option<Box<(Option<Frame<Bytes>>, oneshot::Receiver<()>)>>,
+    ending: Option<Box<Ending>>,
 }
+
+type Ending = (Option<Frame<Bytes>>, oneshot::Receiver<()>);
 
 impl Connection {
     pub(super) async fn over(stream: Box<dyn Io>, to: &Address) -> hyper::Result<Self> {
