@@ -228,6 +228,11 @@ impl<S: Source> Budget<S> {
         !self.waiters.is_empty() || self.memory.used.load(Relaxed) > self.memory.high()
     }
 
+    /// How much more callers can hold before any is taken back.
+    pub fn room(&self) -> usize {
+        self.memory.high().saturating_sub(self.memory.used.load(Relaxed))
+    }
+
     /// Whether a new caller would be turned away now.
     pub fn is_exhausted(&self) -> bool {
         self.is_full() && self.is_hopeless.load(Relaxed)

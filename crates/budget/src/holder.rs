@@ -21,6 +21,13 @@ const DOUBLING_BYTES: usize = 256 << 10;
 /// The key of no holder.
 pub(crate) const NOBODY: usize = usize::MAX;
 
+/// What [`Memory::reserve`] would make the capacity of `buffer`.
+pub fn size_to_take(buffer: &Vec<u8>, more: usize, most: usize) -> usize {
+    let (needed, size) = (buffer.len() + more, buffer.capacity());
+    let growth = if size < DOUBLING_BYTES { 2 } else { GROWTH };
+    if needed <= size { size } else { (growth * size).min(most).max(needed) }
+}
+
 /// Where a holder's request stands, which decides whether it may be dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -69,6 +76,7 @@ pub(crate) struct Account<S> {
     stalled: AtomicU64,
     /// Its request has a spend or a seal. One with neither gains nothing by making progress.
     may_pay: AtomicBool,
+    is_sheltered: AtomicBool,
     /// Of a connection that carries many requests at once: those that have come as far as a claim.
     paying_streams: AtomicUsize,
     /// And all of them.
@@ -143,7 +151,9 @@ impl<S> Account<S> {
     }
 
     pub fn is_unpaid(&self) -> bool {
-        self.standing() == Standing::Unpaid && self.paying_streams.load(Relaxed) == 0
+        self.standing() == Standing::Unpaid
+            && self.paying_streams.load(Relaxed) == 0
+            && !self.is_sheltered.load(Relaxed)
     }
 
     /// False if it no longer stands at `from`.
@@ -181,6 +191,17 @@ pub struct Memory<S: Source> {
 
 /// Marks a request as one that is paying, until this is dropped.
 pub struct Paying<S: Source>(Holder<S>);
+
+/// Keeps a request that has yet to pay from being evicted, until this is dropped.
+pub struct Sheltered<S: Source>(Holder<S>);
+
+impl<S: Source> Drop for Sheltered<S> {
+    fn drop(&mut self) {
+        self.0.0.account.is_sheltered.store(false, Relaxed);
+        // Its lag has been the server's doing.
+        self.0.renew();
+    }
+}
 
 /// Marks a reply as one that waits for its caller, until this is dropped.
 pub struct Stall<'a, S: Source>(&'a Holder<S>);
@@ -228,6 +249,7 @@ impl<S: Source> Holder<S> {
             held_up: 0.into(),
             stalled: 0.into(),
             may_pay: false.into(),
+            is_sheltered: false.into(),
             paying_streams: 0.into(),
             streams: 0.into(),
             is_shared: false.into(),
@@ -358,6 +380,12 @@ impl<S: Source> Holder<S> {
     /// Nothing so far.
     pub fn memory(&self) -> Memory<S> {
         Memory { holder: self.clone(), bytes: 0 }
+    }
+
+    /// For a request that has arrived whole. The server must itself bound what such requests hold.
+    pub fn sheltered(&self) -> Sheltered<S> {
+        self.0.account.is_sheltered.store(true, Relaxed);
+        Sheltered(self.clone())
     }
 
     /// Comes before a claim. An eviction that has not been carried out yet is called off.
@@ -560,12 +588,10 @@ impl<S: Source> Memory<S> {
     /// Waits for room for `buffer` to take `more` bytes without growing by itself. It grows in a few
     /// large steps, up to `most` if that is enough, since each leaves the allocator an old buffer.
     pub async fn reserve(&mut self, buffer: &mut Vec<u8>, more: usize, most: usize) -> bool {
-        let needed = buffer.len() + more;
-        if needed <= buffer.capacity() {
+        let size = size_to_take(buffer, more, most);
+        if size == buffer.capacity() {
             return true;
         }
-        let growth = if buffer.capacity() < DOUBLING_BYTES { 2 } else { GROWTH };
-        let size = (growth * buffer.capacity()).min(most).max(needed);
         // While the bytes move, both the old buffer and the new one are held.
         let patience = if self.holder.has_paid() { limits::PAID_WAIT } else { limits::MEMORY_WAIT };
         let fits = self.grow_within(buffer.capacity() + size, patience).await;

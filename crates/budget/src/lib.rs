@@ -25,7 +25,7 @@ mod victims;
 mod waiters;
 
 pub use budget::Budget;
-pub use holder::{Holder, Memory, Paying, Stall, Yielding};
+pub use holder::{Holder, Memory, Paying, Sheltered, Stall, Yielding, size_to_take};
 pub use rush::Rush;
 pub use tls::{Records, Tls};
 

@@ -20,8 +20,16 @@ pub const OPENED_TOGETHER: usize = 8;
 pub const OPENED_AHEAD: Duration = Duration::from_millis(1);
 /// Sealed requests that wait to be opened, on each thread. More are refused outside their seals.
 pub const QUEUED_SEALS: usize = 4096;
-/// How long a large request waits for a thread to open or price it.
+/// How long a large request waits for room, or for a thread to open or price it.
 pub const HEAVY_WAIT: Duration = Duration::from_secs(20);
+/// Large requests have room in one part in so many of the budget, however full that is.
+pub const LEAST_UPLOADS_SHARE: usize = 16;
+/// One keeps its room while it comes fast enough to fill that in this time, and falls no further behind than this.
+pub const FILLING_TIME: Duration = Duration::from_secs(8);
+pub const UPLOAD_GRACE: Duration = Duration::from_secs(1);
+/// New ones are refused while those that wait would take this long, unless their source has only so few waiting.
+pub const UPLOAD_BACKLOG: Duration = Duration::from_millis(1250);
+pub const FEW_UPLOADS: usize = 4;
 /// The most of one reply that waits, sealed, for its relay to take it.
 pub const SEALED_PIECE_BYTES: usize = 64 << 10;
 /// What a relay or a backend is allowed on one HTTP/2 connection.

@@ -97,6 +97,8 @@ async fn deliver(
 ) -> Result<(Fields, Stream), Refusal> {
     let mut request = Some(Request::gather(caller, holder, exchange).await?);
     let bytes = request.as_ref().map_or(0, |request| request.length);
+    // The gateway would otherwise keep up to eight times the room for it. A gathered one comes all at once.
+    let length = wish.length.filter(|_| bytes > limits::GATHERED_BYTES);
     for _ in 0..ATTEMPTS {
         let turn = tokio::select! {
             biased;
@@ -104,7 +106,7 @@ async fn deliver(
             turn = caller.turn() => turn?,
         };
         let link = gateways.choose_for(wish, bytes).ok_or_else(|| gateways.why_none())?;
-        let Ok(mut stream) = link.post(wish.shown_sector(), wish.stamp) else { continue };
+        let Ok(mut stream) = link.post(wish.shown_sector(), wish.stamp, length) else { continue };
         let _getting_on = request.as_ref().filter(|it| it.is_whole).map(|_| getting_on(holder));
         let (mark, new_until) = (link.mark(), Instant::now() + limits::NEW_TIME);
         let mut turn = pin!(keep_turn(&link, turn, mark, new_until).fuse());

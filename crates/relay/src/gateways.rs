@@ -51,6 +51,8 @@ pub struct Wish {
     pub is_detour: bool,
     /// The line in which it has had its turn. The gateway is told that.
     pub stamp: Option<u16>,
+    /// That of its request, if it has given one.
+    pub length: Option<u32>,
 }
 
 impl Wish {

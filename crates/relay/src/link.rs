@@ -216,22 +216,25 @@ impl Link {
     }
 
     /// Begins a sealed call. Its head says nothing of the caller (R2). On an error nothing was sent.
-    pub fn post(&self, sector: Sector, stamp: Option<u16>) -> Result<Stream, Error> {
+    pub fn post(
+        &self,
+        sector: Sector,
+        stamp: Option<u16>,
+        length: Option<u32>,
+    ) -> Result<Stream, Error> {
         let (kind, sector) = (api::SEALED_REQUEST_TYPE.as_bytes(), sector.number().to_string());
-        let line = stamp.map(|it| it.to_string()).unwrap_or_default();
+        let (line, length) = (stamp.map(|it| it.to_string()), length.map(|it| it.to_string()));
         let headers = [
             ("content-type", kind),
             INCREMENTAL,
             (api::SECTOR_HEADER, sector.as_bytes()),
             (waybill::HEADER, b"?1"),
-            (api::TURN_HEADER, line.as_bytes()),
         ];
+        let given = [(api::TURN_HEADER, &line), ("content-length", &length)];
+        let given =
+            given.into_iter().filter_map(|(name, it)| Some((name, it.as_ref()?.as_bytes())));
         self.backlog.begun();
-        self.request(
-            "POST",
-            api::SEALED_PATH,
-            &headers[..headers.len() - usize::from(stamp.is_none())],
-        )
+        self.request("POST", api::SEALED_PATH, headers.into_iter().chain(given))
     }
 
     /// Sends the whole request of a call that [`Self::post`] has begun.
@@ -242,7 +245,7 @@ impl Link {
 
     /// Whether the gateway has passed all of these reports on.
     pub async fn report(&self, lines: &str) -> Result<bool, Error> {
-        let mut stream = self.request("POST", waybill::PATH, &[])?;
+        let mut stream = self.request("POST", waybill::PATH, [])?;
         stream.send(lines.as_bytes(), true).await?;
         Ok(stream.head().await?.status() == Some(204))
     }
@@ -259,7 +262,7 @@ impl Link {
         patience: Duration,
     ) -> Result<Option<(Fields, Bytes)>> {
         let fetch = async {
-            let (mut stream, mut body) = (self.request("GET", path, &[])?, Vec::new());
+            let (mut stream, mut body) = (self.request("GET", path, [])?, Vec::new());
             // A call's window would cost a key file a hundred round trips.
             stream.widen(limit.try_into()?);
             let head = stream.head().await?;
@@ -277,12 +280,17 @@ impl Link {
         fetched.with_context(|| format!("cannot get {}{path}", self.origin.url))
     }
 
-    fn request(&self, method: &str, path: &str, headers: &[Header]) -> Result<Stream, Error> {
+    fn request<'a>(
+        &'a self,
+        method: &'a str,
+        path: &'a str,
+        headers: impl IntoIterator<Item = Header<'a>>,
+    ) -> Result<Stream, Error> {
         let (scheme, authority) = self.origin.url.split_once("://").expect("it has been parsed");
         let line =
             [(":method", method), (":scheme", scheme), (":authority", authority), (":path", path)];
         let line = line.map(|(name, value)| (name, value.as_bytes()));
-        self.client.request(line.into_iter().chain(headers.iter().copied()), method == "GET")
+        self.client.request(line.into_iter().chain(headers), method == "GET")
     }
 }
 

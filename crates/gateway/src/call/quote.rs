@@ -44,6 +44,7 @@ pub async fn quote(
         if let Ok(Quote { calls: Some(calls), .. }) = &quote {
             request.head.listed.retain_mut(|(name, value)| calls.mirror(name, value.to_mut()));
         }
+        request.place = None;
         (request, quote, digest, named)
     };
     if length <= limits::SMALL_BODY_BYTES {

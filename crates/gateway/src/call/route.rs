@@ -28,6 +28,7 @@ pub async fn route(
     let in_line = request.in_line.take().filter(|_| spend.is_some() && purpose != Purpose::Payout);
     // A session has paid for its app's messages.
     let is_a_sessions = target == socket::SEND_PATH;
+    request.place.take_if(|_| is_a_sessions || is_own || purpose != Purpose::Call);
     if (spend.is_none() && !is_a_sessions) || holder.source().is_suspect() {
         holder.turn().await;
     }

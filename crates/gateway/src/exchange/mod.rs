@@ -18,6 +18,7 @@ pub use ticketed::ticketed;
 use crate::http::{Fault, Header, RequestHead, header};
 use crate::load::holder::{Holder, Memory};
 use crate::load::unjudged::InLine;
+use crate::load::uploads::Place;
 use crate::rows::Leg;
 
 /// A request that has arrived whole.
@@ -28,6 +29,8 @@ pub struct Request {
     pub memory: Memory,
     /// Its relay may be waiting to hear that it has been judged.
     pub in_line: Option<InLine>,
+    /// That of a long one, until it has been priced.
+    pub place: Option<Box<Place>>,
     /// The line in which its relay says that it has had its turn.
     pub stamp: Option<u16>,
     /// When its last byte came, which is before any seal is opened.

@@ -16,7 +16,9 @@ use crate::limits::{
     LEAST_CALLS_ON_A_LINK, LEAST_OPEN_CALLS, LEAST_SEALED_BYTES, WAITING_FOR_MEMORY,
 };
 use crate::load::admission::{Admission, Times};
+use crate::load::budget::Budget;
 use crate::load::io_thread::Lateness;
+use crate::load::uploads::Uploads;
 
 /// The limits that the memory and the I/O threads' time set.
 pub struct Door {
@@ -25,27 +27,40 @@ pub struct Door {
     limit: Gauge,
     /// The places of requests that wait for memory.
     waiting: Semaphore,
+    pub uploads: Arc<Uploads>,
 }
 
 /// The limit that one connection's line sets. A slow relay then costs no other relay's callers anything.
 pub struct LinkDoor(Mutex<Admission>);
 
 impl Door {
-    pub fn new(threads: usize) -> Self {
+    pub fn new(threads: usize, budget: &Arc<Budget>) -> Self {
         Self {
             admission: Admission::new(LEAST_OPEN_CALLS, Instant::now()).into(),
             threads: (0..threads).map(|_| Arc::default()).collect(),
             limit: gauge!("quietmeter_gateway_open_calls_limit"),
             waiting: Semaphore::new(WAITING_FOR_MEMORY),
+            uploads: Uploads::new(budget.clone()),
         }
     }
 
-    /// Runs while a request waits for memory, and ends if it must be refused. A relay's requests come on
-    /// whether or not they are served. With no limit they would fill the memory that they are waiting for.
-    pub(super) async fn lets_wait(&self, caller: &mut impl Upload) {
-        let place = caller.holder().is_among_paid_calls().then(|| self.waiting.try_acquire());
-        if let Ok(_place) = place.transpose() {
-            match caller.count_unread().await {}
+    /// Runs a request's wait for memory, unless too many wait. A relay's requests come on whether or not
+    /// they are served. With no limit they would fill the memory that they are waiting for.
+    pub(super) async fn let_wait(
+        &self,
+        caller: &mut impl Upload,
+        wait: impl Future<Output = Result<(), Refusal>>,
+    ) -> Result<(), Refusal> {
+        let too_many = async {
+            let place = caller.holder().is_among_paid_calls().then(|| self.waiting.try_acquire());
+            if let Ok(_place) = place.transpose() {
+                match caller.count_unread().await {}
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = wait => outcome,
+            () = too_many => Err(Refusal::overloaded("memory")),
         }
     }
 

@@ -148,8 +148,7 @@ impl Exchange<'_> {
 impl Drop for Exchange<'_> {
     fn drop(&mut self) {
         let cx = std::task::Context::from_waker(std::task::Waker::noop());
-        let is_evicted = !self.has_begun && self.holder.poll_evicted(&cx).is_ready();
-        if is_evicted && self.holder.is_among_paid_calls() {
+        if !self.has_begun && self.holder.poll_evicted(&cx).is_ready() {
             Refusal::overloaded("memory").send(self.gateway, self).now_or_never();
         }
     }

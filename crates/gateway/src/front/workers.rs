@@ -67,7 +67,8 @@ impl Workers {
         gateway: &Arc<Gateway>,
         stop: &CancellationToken,
     ) -> io::Result<Self> {
-        let (draining, door) = (CancellationToken::new(), Arc::new(Door::new(threads)));
+        let (draining, door) =
+            (CancellationToken::new(), Arc::new(Door::new(threads, &gateway.budget)));
         let signers = call::Signers::start(gateway, threads)?;
         let start_one = |lateness: &Arc<Lateness>| {
             let runtime = io_thread::runtime()?;

@@ -4,4 +4,5 @@ use super::source::Source;
 
 pub type Holder = quietmeter_budget::Holder<Source>;
 pub type Memory = quietmeter_budget::Memory<Source>;
+pub type Sheltered = quietmeter_budget::Sheltered<Source>;
 pub type Paying = quietmeter_budget::Paying<Source>;

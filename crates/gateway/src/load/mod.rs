@@ -12,3 +12,4 @@ pub mod source;
 pub mod spread;
 pub mod turns;
 pub mod unjudged;
+pub mod uploads;

@@ -238,6 +238,7 @@ impl Session {
                     sector,
                     is_detour: option(api::DETOUR_HEADER) == "1",
                     stamp,
+                    length: content_length.parse().ok(),
                 }))
             }
             ("OPTIONS", _) => Ok(Errand::Permit),
