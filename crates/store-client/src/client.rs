@@ -10,15 +10,15 @@ use std::time::{Duration, Instant};
 use quietmeter_protocol::{
     Annex, Claim, Epoch, FiledPage, Filing, Home, Money, Nullifier, PageName, Record,
 };
-use quietmeter_shardmap::{Layout, ShardId, ShardMap, Version};
+use quietmeter_shardmap::{HomeState, Layout, ShardId, ShardMap, Version};
 use quietmeter_store_core::limits::BORNE_CUT;
 use quietmeter_store_core::{
-    Homed, Locator, PageLocator, Payout, Permit, ShardAudit, Slot, Terms, Unavailable, Work,
+    Crowds, Homed, Locator, PageLocator, Payout, Permit, ShardAudit, Slot, Terms, Unavailable, Work,
 };
 use quietmeter_transport::{Credentials, Rest};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use crate::driver::{Claiming, Command, Driver, PageJob, Responder};
+use crate::driver::{Bulletins, Claiming, Command, Driver, PageJob, Responder};
 use crate::homes::SilentHomes;
 use crate::limits::{BEHIND_AFTER, CROWDED_JOBS, NEW_JOBS};
 use crate::mask::Masked;
@@ -104,6 +104,7 @@ pub struct StoreClient {
     ready: watch::Receiver<bool>,
     maps: watch::Receiver<Arc<ShardMap>>,
     silent_homes: watch::Receiver<SilentHomes>,
+    crowds: watch::Receiver<Crowds>,
     rest: Rest,
     locator: Locator,
     has_masks: bool,
@@ -117,8 +118,9 @@ impl StoreClient {
     /// Starts the client's thread, which ends once every clone and every [`Claimed`] is gone.
     pub fn start(config: Config) -> io::Result<Self> {
         let (commands, inbox) = mpsc::unbounded_channel();
-        let (announce_ready, ready) = watch::channel(false);
-        let (announce_silent, silent_homes) = watch::channel(SilentHomes::default());
+        let bulletins = Bulletins::default();
+        let (ready, crowds) = (bulletins.ready.subscribe(), bulletins.crowds.subscribe());
+        let silent_homes = bulletins.silent_homes.subscribe();
         let rest = Rest::default();
         let (locator, layout) = (Locator::new(&config.store_key), config.maps.borrow().layout());
         let (untaken, maps) = (Arc::<Untaken>::default(), config.maps.clone());
@@ -127,7 +129,7 @@ impl StoreClient {
             (inbox, untaken.clone()),
             commands.downgrade(),
             rest.clone(),
-            (announce_ready, announce_silent),
+            bulletins,
         );
         let runtime = rest.runtime()?;
         std::thread::Builder::new().name("store-client".into()).spawn(move || {
@@ -142,6 +144,7 @@ impl StoreClient {
             ready,
             maps,
             silent_homes,
+            crowds,
             rest,
             locator,
             has_masks: false,
@@ -188,6 +191,21 @@ impl StoreClient {
     pub fn is_behind(&self) -> bool {
         NEW_JOBS - self.room.available_permits() >= CROWDED_JOBS
             && self.untaken.lock().is_some_and(|since| since.elapsed() > BEHIND_AFTER)
+    }
+
+    /// Whether a majority has room for a claim of this ticket, on its spread shard and at its home.
+    pub fn has_room_for(&self, home: Home, nullifier: &Nullifier) -> bool {
+        let crowds = self.crowds.borrow();
+        if crowds.is_empty() {
+            return true;
+        }
+        let map = self.maps.borrow();
+        let at_home = match (home != Home::NONE).then(|| map.home(home)) {
+            Some(HomeState::Open(site)) => Some(self.locator.at_home(nullifier).slot_at(site)),
+            _ => None,
+        };
+        let slots = at_home.into_iter().chain([self.slot(nullifier)]);
+        !slots.filter_map(|slot| map.shard(slot.shard)).any(|shard| crowds.bar(shard))
     }
 
     pub fn claim(&self, claim: Claim) -> Pending<ClaimOutcome> {
@@ -474,6 +492,7 @@ mod tests {
             ready: watch::channel(true).1,
             maps: watch::channel(map()).1,
             silent_homes: watch::channel(SilentHomes::default()).1,
+            crowds: watch::channel(Crowds::default()).1,
             rest: Rest::default(),
             locator: Locator::new(&[0; 32]),
             has_masks: false,

@@ -8,7 +8,7 @@ use metrics::{Counter, Gauge, counter, gauge};
 use quietmeter_protocol::{Annex, Claim, Epoch, Home, Money, Record};
 use quietmeter_shardmap::{ShardId, ShardMap, Version};
 use quietmeter_store_core::{
-    BACKLOGS_SINCE, Coordinator, Effect, HomeKey, Homed, Job, Kind, Noted, Outcome, Permit,
+    BACKLOGS_SINCE, Coordinator, Crowds, Effect, HomeKey, Homed, Job, Kind, Noted, Outcome, Permit,
     ReplicaAnswer, Reply, Request, ShardAudit, Slot, Terms, Tick, Turn, Unavailable,
 };
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
@@ -89,6 +89,14 @@ enum Waiter {
     Audit(Responder<ShardAudit>),
 }
 
+/// What the client's thread tells the others.
+#[derive(Default)]
+pub struct Bulletins {
+    pub ready: watch::Sender<bool>,
+    pub silent_homes: watch::Sender<SilentHomes>,
+    pub crowds: watch::Sender<Crowds>,
+}
+
 pub struct Driver {
     coordinator: Coordinator,
     mesh: Mesh<Reply>,
@@ -118,7 +126,7 @@ impl Driver {
         (mut inbox, untaken): (mpsc::UnboundedReceiver<Vec<Command>>, Arc<Untaken>),
         commands: mpsc::WeakUnboundedSender<Vec<Command>>,
         rest: Rest,
-        (ready, silent_homes): (watch::Sender<bool>, watch::Sender<SilentHomes>),
+        Bulletins { ready, silent_homes, crowds }: Bulletins,
     ) {
         let Config { credentials, mut maps, .. } = config;
         let map = maps.borrow_and_update().clone();
@@ -170,6 +178,10 @@ impl Driver {
             *untaken.lock() = None;
             let more = std::iter::from_fn(|| inbox.try_recv().ok());
             let mut next = driver.step(now, batch.into_iter().chain(more).flatten());
+            let found = driver.coordinator.crowds();
+            if found != *crowds.borrow() {
+                crowds.send_replace(found);
+            }
             if now >= homes_due {
                 homes_due = now + HOMES_GAP;
                 let map = maps.borrow().clone();

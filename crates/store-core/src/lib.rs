@@ -22,7 +22,9 @@ mod till;
 mod totals;
 pub mod wide;
 
-pub use coordinator::{Coordinator, Effect, Homed, Job, Outcome, Permit, Turn, Unavailable, Work};
+pub use coordinator::{
+    Coordinator, Crowds, Effect, Homed, Job, Outcome, Permit, Turn, Unavailable, Work,
+};
 pub use encoding::{pack_amount, unpack_amount};
 pub use key::{HomeKey, Key, Locator, PageLocator, Slot};
 pub use message::{

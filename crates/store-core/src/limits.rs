@@ -32,6 +32,18 @@ pub const TILL_CLOSING_INTERVAL: Tick = 10_000;
 pub const RESEND: Tick = 500;
 /// Before replicas that have all answered, but made no majority, are asked again.
 pub const REASK: Tick = 25;
+/// Once a node is past its capacity, a gateway lets only as many claims wait for it as it answers in its
+/// usual time and this much more, up to the second time in all. So few may always wait.
+pub const QUEUE_TIME: Tick = 300;
+pub const LONGEST_QUEUE: Tick = 1_000;
+pub const FEW_CLAIMS: usize = 8;
+/// It is past that once more than so many wait, who would take longer than the longest, and their number has
+/// grown over so many periods.
+pub const MANY_CLAIMS: usize = 64;
+pub const QUEUE_PERIOD: Tick = 100;
+pub const GROWING_PERIODS: u32 = 3;
+/// The limit goes when half of it has not been taken for this long.
+pub const ROOMY_TIME: Tick = 10_000;
 /// How often an attempt that tied with a rival tries afresh.
 pub const MAX_TIES: u32 = 4;
 
@@ -89,7 +101,10 @@ pub const SWEEP_STAGGER: Tick = 500;
 pub const REFUNDED_WITHIN: Tick = 10_000;
 /// By then a sweep has filed a settlement whose decided mark was lost.
 pub const SWEPT_WITHIN: Tick = 15_000;
-pub const MAX_SWEEPS: usize = 4_096;
+/// Sweeps that one node has under way. A gateway may die with so many calls open, and so far from the others.
+pub const MAX_SWEEPS: usize = 8_192;
+const ORPHANS: usize = 60_000;
+const FAR_ROUND_TRIP: Tick = 200;
 /// A node that is ticked this late was paused, and may have heartbeats yet to read.
 pub const PAUSE: Tick = 2_000;
 
@@ -227,13 +242,22 @@ const _: () = {
         unnamed + BORNE_CUT < LEASE && unnamed < COVER_LEASE,
         "no running call loses its lease"
     );
-    assert!(MAX_HEAD_START + MAX_HEDGE + RESEND < DEADLINE, "every replica is asked, and again");
+    assert!(
+        MAX_HEDGE <= LONGEST_QUEUE && MAX_HEAD_START + LONGEST_QUEUE + RESEND < DEADLINE,
+        "every replica is asked, and again"
+    );
     assert!(MAP_CONFIRMED_WITHIN + DEADLINE < CLOSING_HEEDED_AFTER, "second claims come first");
     assert!(SEARCH_WAIT + RESEND < DEADLINE, "a search is refused while its asker still waits");
     assert!(DEADLINE < SETTLE_PATIENCE, "only settling gives up on its caller and goes on");
     assert!(SWEEP_INTERVAL < PAUSE && PAUSE < LEASE, "a pause is noticed before leases end");
     let last_sweep = LEASE + SWEEP_INTERVAL + (MAX_REPLICAS as Tick - 1) * SWEEP_STAGGER;
     assert!(last_sweep < REFUNDED_WITHIN, "every seat sweeps in time");
+    let turns = (ORPHANS / 3).div_ceil(MAX_SWEEPS) as Tick;
+    assert!(
+        LEASE + SWEEP_INTERVAL + turns * 3 * FAR_ROUND_TRIP < REFUNDED_WITHIN,
+        "and all of them"
+    );
+    assert!(2 * LONGEST_QUEUE < DEADLINE, "a claim that a node has room for is answered in time");
     assert!(last_sweep + DEADLINE < SWEPT_WITHIN, "a reopening's window covers a sweep (S16)");
     assert!(2 * PULL_BUSY < PULL_RELAYED, "one late round does not end the relaying of cursors");
     assert!(AUDIT_HEDGE * (MAX_REPLICAS as Tick) < AUDIT_DEADLINE, "every replica can be asked");

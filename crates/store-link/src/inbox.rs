@@ -61,10 +61,6 @@ impl<T> Inbox<T> {
         }
         self.taken.pop_front()
     }
-
-    pub fn is_full(&self) -> bool {
-        self.shared.state.lock().queue.len() >= INBOX
-    }
 }
 
 /// The readers' end of an [`Inbox`].
@@ -113,8 +109,8 @@ mod tests {
         let (mut next, mut was_full) = ([0; READERS], false);
         while next != [3 * INBOX; READERS] {
             inbox.wait().await;
-            was_full |= inbox.is_full();
             let round: Vec<_> = std::iter::from_fn(|| inbox.take()).collect();
+            was_full |= round.len() >= INBOX;
             assert!(round.len() < INBOX + READERS);
             for (reader, number) in round {
                 assert_eq!(number, next[reader]);

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::limits::{BACKLOG, PORTION_UNDER_WAY};
+use crate::limits::PORTION_UNDER_WAY;
 
 pub enum Heard {
     Request(Caller, Request),
@@ -63,7 +63,6 @@ type Fetch = (Tag, Option<Instant>);
 pub struct Callers {
     inbox: Inbox<News>,
     maps: watch::Receiver<Arc<ShardMap>>,
-    full_since: Option<Instant>,
     senders: HashMap<Caller, Way>,
     /// Each store node's links, newest last. Of dials that overlap, it may keep one that opened here earlier.
     peers: HashMap<NodeId, Vec<Caller>>,
@@ -89,7 +88,6 @@ impl Callers {
         Self {
             inbox,
             maps,
-            full_since: None,
             senders: HashMap::new(),
             peers: HashMap::new(),
             fetches: HashMap::new(),
@@ -100,12 +98,6 @@ impl Callers {
     /// Returns when something has arrived. Cancelling it loses nothing.
     pub async fn wait(&mut self) {
         self.inbox.wait().await;
-    }
-
-    /// Whether messages come faster than they are handled.
-    pub fn is_swamped(&mut self, now: Instant) -> bool {
-        self.full_since = self.inbox.is_full().then(|| self.full_since.unwrap_or(now));
-        self.full_since.is_some_and(|since| now >= since + BACKLOG)
     }
 
     pub fn next_heard(&mut self) -> Option<Heard> {

@@ -33,10 +33,7 @@ pub const PORTION_UNDER_WAY: Duration = Duration::from_secs(120);
 /// Reports that wait for the ledger. More are dropped, and the node makes them again.
 pub const REPORTS: usize = 4;
 
-/// New claims are refused once the inbox has been full for this long. A short stall fills it too, but
-/// that backlog clears in milliseconds.
-pub const BACKLOG: Duration = Duration::from_millis(100);
-/// They are also refused while the oldest write has waited this long for its sync.
+/// New claims are refused while the oldest write has waited this long for its sync.
 pub const SYNC_LAG: Duration = Duration::from_millis(1500);
 /// After this long the node falls silent, and only looks at its disk every so often.
 pub const HUNG: Duration = Duration::from_secs(5);

@@ -259,9 +259,7 @@ impl Serving {
     }
 
     fn hear_callers(&mut self, now: Instant) {
-        let overloaded = self.callers.is_swamped(now)
-            || self.node.storage().is_backlogged()
-            || self.commits.is_late(now);
+        let overloaded = self.node.storage().is_backlogged() || self.commits.is_late(now);
         self.node.set_overloaded(overloaded);
         let has_room = self.node.storage().has_room_for_pages();
         self.node.set_room_for_pages(has_room);

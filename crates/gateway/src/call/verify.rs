@@ -152,19 +152,20 @@ impl Verifiers {
         caller: &mut impl Caller,
     ) -> Result<Result<ClaimOutcome, Unavailable>, Refusal> {
         let (generation, offered) = (offer.admitted.generation, Instant::now());
+        let era = self.eras.get(generation).expect("a spend is admitted only if that is held");
+        let (home, nullifier) = (offer.spend.home(), offer.spend.claim.nullifier);
+        let may_claim = || {
+            let has_room = !era.store.is_behind() && era.store.has_room_for(home, &nullifier);
+            has_room.then_some(()).ok_or_else(|| Refusal::overloaded("time for claims"))
+        };
         is_there(caller).await?;
-        if self.eras.get(generation).is_some_and(|era| era.store.is_behind()) {
-            return Err(Refusal::overloaded("time for claims"));
-        }
+        may_claim()?;
         let Claiming { outcome, since } =
             match self.submit(offer, caller.hung_up(), Some(work)).await? {
                 Holds::Claiming(claiming) => claiming,
                 Holds::Unclaimed(verified) => {
                     is_there(caller).await?;
-                    let era = self.eras.get(generation).expect("its proof was verified under it");
-                    if era.store.is_behind() {
-                        return Err(Refusal::overloaded("time for claims"));
-                    }
+                    may_claim()?;
                     let outcome = claim_all(&era.store, [&*verified].into_iter()).remove(0);
                     Claiming { outcome, since: Instant::now() }
                 }

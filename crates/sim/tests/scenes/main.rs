@@ -3,6 +3,7 @@
 mod backlog;
 mod benching;
 mod costs;
+mod crowds;
 mod homes;
 mod keepers;
 mod leases;

@@ -1,8 +1,14 @@
 //! Which replicas to ask first, and how long to wait for them.
 
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
 use quietmeter_shardmap::{Bench, NodeId, Seat, ShardId};
 
-use crate::limits::{DOUBT, HEAD_START_MARGIN, MAX_HEAD_START, MAX_HEDGE, MAX_REPLICAS, MIN_HEDGE};
+use super::queue::{Crowds, Queue};
+use crate::limits::{
+    DOUBT, HEAD_START_MARGIN, LONGEST_QUEUE, MAX_HEAD_START, MAX_HEDGE, MAX_REPLICAS, MIN_HEDGE,
+};
 use crate::{Poll, Tick};
 
 /// The average is kept in this many parts of a tick, and a new sample weighs one such part.
@@ -26,6 +32,7 @@ struct Link {
     watched_until: Tick,
     /// Before this it is not relied on, however well it does.
     doubted_until: Tick,
+    queue: Queue,
 }
 
 impl Link {
@@ -61,8 +68,9 @@ pub(super) struct Links {
 }
 
 impl Links {
-    fn get(&self, node: NodeId) -> Link {
-        self.links.get(node.0 as usize).copied().unwrap_or_default()
+    fn get(&self, node: NodeId) -> &Link {
+        static NEW: LazyLock<Link> = LazyLock::new(Link::default);
+        self.links.get(node.0 as usize).unwrap_or_else(|| &NEW)
     }
 
     fn get_mut(&mut self, node: NodeId) -> &mut Link {
@@ -79,6 +87,24 @@ impl Links {
 
     pub fn is_down(&self, node: NodeId) -> bool {
         self.get(node).down
+    }
+
+    pub fn queue(&mut self, node: NodeId) -> &mut Queue {
+        &mut self.get_mut(node).queue
+    }
+
+    pub fn review(&mut self, node: NodeId, now: Tick) {
+        let Link { queue, round_trip, .. } = self.get_mut(node);
+        queue.review(now, *round_trip);
+    }
+
+    pub fn crowds(&self) -> Crowds {
+        let those = |are: &dyn Fn(&Link) -> bool| {
+            (0..).zip(&self.links).filter(|(_, it)| are(it)).map(|(at, _)| NodeId(at)).collect()
+        };
+        let full: BTreeSet<_> = those(&|it| it.queue.is_full());
+        let down = if full.is_empty() { BTreeSet::new() } else { those(&|it| it.down) };
+        Crowds { full, down }
     }
 
     pub fn suspect(&mut self, node: NodeId) {
@@ -125,7 +151,7 @@ impl Links {
         }
     }
 
-    /// The nearest seats, up to a majority that can be relied on.
+    /// The nearest seats that have room, up to a majority that can be relied on.
     ///
     /// A third replica's answer would arrive too late to matter, and costs a third of the store's
     /// work. It learns the settlement from its peers, in batches. Seats that `listed` shows as benched
@@ -136,8 +162,14 @@ impl Links {
         let order = &mut order[..seats.len()];
         // Seats that are about equally near take turns by shard, which spreads the load.
         order.sort_unstable_by_key(|&seat| {
-            (self.get(seats[seat].0).round_trip / 4, (seat + shard.0 as usize) % seats.len())
+            let Link { queue, round_trip, .. } = self.get(seats[seat].0);
+            (queue.crowding(), round_trip / 4, (seat + shard.0 as usize) % seats.len())
         });
+        // Where every majority has a crowded seat, lateness shows no fault, and a third question adds to it.
+        let is_up = |seat: &&usize| !self.is_down(seats[**seat].0);
+        let last_needed = order.iter().filter(is_up).nth(poll.majority() - 1);
+        let is_crowded =
+            last_needed.is_some_and(|&seat| self.get(seats[seat].0).queue.crowding() > 0);
         let (mut plan, mut up, mut reliable, mut quickest) = (Plan::default(), 0, 0, Tick::MAX);
         for &seat in order.iter() {
             if listed.get(seat).is_some_and(|seat| seat.bench != Bench::Active) {
@@ -148,7 +180,7 @@ impl Links {
             if link.down {
                 continue;
             }
-            if plan.chosen[seat] && link.is_reliable(now) {
+            if plan.chosen[seat] && (is_crowded || link.is_reliable(now)) {
                 reliable += 1;
                 plan.distance = link.round_trip;
             }
@@ -163,7 +195,8 @@ impl Links {
         }
         // The wait grows with the load, or a busy store would be sent half as much again. It follows
         // the quickest, so that one slow replica does not earn itself more time.
-        plan.allowance = (quickest.saturating_mul(3) / SMOOTHING).clamp(MIN_HEDGE, MAX_HEDGE);
+        let usual = (quickest.saturating_mul(3) / SMOOTHING).clamp(MIN_HEDGE, MAX_HEDGE);
+        plan.allowance = if is_crowded { LONGEST_QUEUE } else { usual };
         plan
     }
 

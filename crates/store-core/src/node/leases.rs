@@ -3,13 +3,17 @@
 //! A gateway names its calls to every replica, also to one that it never asked. Any majority that
 //! could refund a call then has a replica of the majority that its gateway reaches.
 
+use std::cmp::Reverse;
+
+use quietmeter_protocol::Epoch;
+
 use super::Node;
 use super::replica::{Replica, Role};
 use crate::limits::{
     COVER_LEASE, DEADLINE, LEASE, MAX_EARLY_RELEASES, MAX_NAMED_CALLS, MAX_SWEEPS, PAUSE,
     REFUNDED_WITHIN, SWEEP_INTERVAL, SWEEP_STAGGER, SWEPT_WITHIN,
 };
-use crate::{Attempt, Coordinator, Key, Record, Slot, Storage, Tick};
+use crate::{Attempt, Key, Record, Slot, Storage, Tick};
 
 /// An undecided record.
 pub(super) struct Open {
@@ -33,6 +37,10 @@ impl Open {
     /// For a record that a ballot has brought.
     pub fn being_decided(record: Record, now: Tick) -> Self {
         Self { record, lease: 0, claimant: None, swept: now + DEADLINE, heard: None }
+    }
+
+    fn is_due(&self, now: Tick, wait: Tick, horizon: Epoch) -> bool {
+        now >= self.lease.max(self.swept) + wait && self.record.terms.floor >= horizon
     }
 
     /// S16: whether the call may have ended before the window that a reopening allows for sweeps.
@@ -66,6 +74,29 @@ impl<S: Storage> Node<S> {
             }
         }
         self.due = self.due.min(self.swept + SWEEP_INTERVAL);
+    }
+
+    /// Those that no other seat sweeps sooner come last, and so are taken first. The others are taken from
+    /// the opposite end of their own seat's list, so that two seats seldom compete for one.
+    pub(super) fn order_orphans(&mut self) {
+        let first_hand = |(wait, slot): &(Tick, Slot)| (*wait == 0).then_some(Reverse(slot.shard));
+        self.orphans.sort_by_key(|it| (Reverse(it.0), first_hand(it)));
+    }
+
+    /// Hands orphans to the coordinator for as long as it has room. One may have been named or decided meanwhile.
+    pub(super) fn sweep_on(&mut self) {
+        let now = self.io.now;
+        while self.coordinator.operations() < MAX_SWEEPS
+            && let Some((_, slot)) = self.orphans.pop()
+        {
+            let Some(replica) = self.replicas.get_mut(&slot.shard) else { continue };
+            let (Some(wait), horizon) = (replica.sweep_wait(), replica.horizon()) else { continue };
+            let open = replica.open.get_mut(&slot.key);
+            if let Some(open) = open.filter(|open| open.is_due(now, wait, horizon)) {
+                open.swept = now + DEADLINE;
+                self.coordinator.sweep(now, slot, &open.record);
+            }
+        }
     }
 }
 
@@ -116,22 +147,15 @@ impl Replica {
         Some(((position + self.id.0 as usize) % self.view.seats.len()) as Tick * SWEEP_STAGGER)
     }
 
-    /// Hands the records whose calls have gone quiet to the node's coordinator.
-    pub fn sweep(&mut self, now: Tick, coordinator: &mut Coordinator) {
+    /// Lists the records whose calls have gone quiet, each with how long this seat lets others go first.
+    pub fn sweep(&mut self, now: Tick, orphans: &mut Vec<(Tick, Slot)>) {
         self.named.retain(|_, lease| now < *lease);
         self.released.retain(|_, until| now < *until);
         // Or one burst would cost its memory, and the time to scan it, for ever.
         self.named.shrink_to(4 * self.named.len() + 256);
         self.open.shrink_to(4 * self.open.len() + 256);
         let (Some(wait), horizon) = (self.sweep_wait(), self.horizon()) else { return };
-        for (&key, open) in &mut self.open {
-            if now >= open.lease.max(open.swept) + wait && open.record.terms.floor >= horizon {
-                if coordinator.operations() >= MAX_SWEEPS {
-                    return;
-                }
-                open.swept = now + DEADLINE;
-                coordinator.sweep(now, Slot { shard: self.id, key }, &open.record);
-            }
-        }
+        let due = self.open.iter().filter(|(_, open)| open.is_due(now, wait, horizon));
+        orphans.extend(due.map(|(&key, _)| (wait, Slot { shard: self.id, key })));
     }
 }

@@ -93,6 +93,8 @@ pub struct Node<S> {
     replicas: BTreeMap<ShardId, Replica>,
     /// For the sweep.
     coordinator: Coordinator,
+    /// What the last sweep has found and not yet begun on.
+    orphans: Vec<(Tick, Slot)>,
     admission: Admission,
     searches: Searches,
     /// When the replicas next need attention, and when they were last swept.
@@ -146,6 +148,7 @@ impl<S: Storage> Node<S> {
             io,
             map,
             is_forked: false,
+            orphans: Vec::new(),
             admission: Admission::new(),
             searches: Searches::new(),
             due: now,
@@ -470,6 +473,7 @@ impl<S: Storage> Node<S> {
                 self.repair(damaged);
                 continue;
             }
+            self.sweep_on();
             for effect in self.coordinator.effects() {
                 if let Effect::Send { to, request, .. } = effect {
                     self.io.send(Output::Peer(to, PeerMessage::Request(request)));
@@ -486,7 +490,7 @@ impl<S: Storage> Node<S> {
         self.attended += 1;
         let sweeps = now >= self.swept + SWEEP_INTERVAL;
         if sweeps {
-            self.swept = now;
+            (self.swept, self.orphans) = (now, Vec::new());
             self.admission.recount_pages(self.replicas.values());
             for Slot { shard, key } in self.coordinator.turned_away() {
                 self.replicas.entry(shard).and_modify(|replica| replica.sweep_again(now, key));
@@ -496,7 +500,7 @@ impl<S: Storage> Node<S> {
         for (&shard, replica) in &mut self.replicas {
             let announced = self.map.announced_horizon_of(shard);
             if sweeps {
-                replica.sweep(now, &mut self.coordinator);
+                replica.sweep(now, &mut self.orphans);
                 let listed = self.map.shard(shard).and_then(|view| view.seat_of(self.io.me));
                 replica.begin_closing(announced, listed.map_or(0, |seat| seat.closed));
             }
@@ -520,6 +524,7 @@ impl<S: Storage> Node<S> {
             });
             due = due.min(replica.seek_waiver(&mut self.io, &self.coordinator));
         }
+        sweeps.then(|| self.order_orphans());
         self.open_lately = self.open_records();
         self.admission.open_records = self.open_lately;
         self.copied_at = self.oldest_copy();
