@@ -63,11 +63,17 @@ pub const COMPARE_EVERY: Duration = Duration::from_millis(200);
 /// How many entries back it can still say what its state was.
 pub const MARKS: usize = 4096;
 
-/// Writes that the leader has taken and not yet applied. Deposits have their own allowance, so that
-/// billing cannot keep a store node from starting.
-pub const WAITING_DEPOSITS: usize = 32 * quietmeter_ledger_client::limits::BATCH;
-/// A write counts as at least this many deposits. That leaves room for all of billing's requests.
-pub const LEAST_DEPOSITS: usize = WAITING_DEPOSITS / (MEMBERS * BILLING_REQUESTS);
+/// A write of more deposits than this is bulky. The leader lets this much applying of those wait in its log,
+/// but at least two of them, and at most so many full batches. Others wait this long for their place.
+pub const BRIEF_DEPOSITS: usize = 16;
+pub const LOGGED_WORK: Duration = Duration::from_millis(600);
+pub const BULK_IN_THE_LOG: Range<u32> = 2..8;
+pub const BULK_WAIT: Duration = Duration::from_secs(10);
+/// Billing's bulky requests offer the leader so many batches from each node. Others wait this long to begin.
+pub const BULK_BATCHES: usize = 4;
+pub const REQUEST_WAIT: Duration = Duration::from_secs(20);
+/// Brief writes that the leader has taken and not yet applied. There is room for all of billing's requests.
+pub const WAITING_DEPOSITS: usize = MEMBERS * BILLING_REQUESTS;
 pub const WAITING_CHANGES: usize = 1024;
 
 /// How often a node confirms with a majority that it is current, and how long that stays good. A

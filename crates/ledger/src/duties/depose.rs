@@ -56,16 +56,19 @@ impl Replica {
         Some(self.raft.server_metrics().borrow_watched().vote.leader_id.term)
     }
 
-    /// By this node's own lights. With a slow disk it cannot tell whose the delay is, and would do no
-    /// better itself.
+    /// By this node's own lights. With a slow disk, or while it is itself busy applying what the leader has
+    /// committed, it cannot tell whose the delay is, and would do no better itself.
     async fn finds_leader_failing(&self, term: u64) -> bool {
         // No tick is ever 0, so this changes nothing.
         let limit = self.paced(self.beside_syncs(TRIAL_WRITE));
-        let trial = async || timeout(limit, self.propose(Change::Tick(0))).await;
+        let fails_trial = async || {
+            let (began, worked) = (Instant::now(), self.intake.effort.total());
+            !matches!(timeout(limit, self.propose(Change::Tick(0))).await, Ok(Ok(_)))
+                && self.intake.effort.total() - worked <= began.elapsed().max(limit) / 2
+        };
         let can_judge = || self.followed_term() == Some(term) && self.disk.sync_time() < SLOW_SYNC;
         can_judge()
-            && (self.doubts.is_overdue.load(Ordering::Relaxed)
-                || !matches!(trial().await, Ok(Ok(_))))
+            && (self.doubts.is_overdue.load(Ordering::Relaxed) || fails_trial().await)
             && can_judge()
     }
 
@@ -79,16 +82,20 @@ impl Replica {
     }
 }
 
-/// Times how long one piece of work has been due.
+/// Times how long one piece of work has been due, while this node had nothing to apply. Otherwise the work
+/// may be done, and only wait its turn in the log.
 #[derive(Default)]
-struct Due(Option<((u64, u64), Instant)>);
+struct Due(Option<((u64, u64), Instant, Duration)>);
 
 impl Due {
     /// `work` tells one piece from the next. Each leader gets the whole time for it.
-    fn waited(&mut self, term: Option<u64>, work: Option<u64>) -> Duration {
-        let owed = term.zip(work);
-        self.0 = self.0.filter(|(it, _)| Some(*it) == owed).or(owed.map(|it| (it, Instant::now())));
-        self.0.map_or(Duration::ZERO, |(_, since)| since.elapsed())
+    fn waited(&mut self, replica: &Replica, work: Option<u64>) -> Duration {
+        let (owed, worked) = (replica.followed_term().zip(work), replica.intake.effort.total());
+        let new = owed.map(|it| (it, Instant::now(), worked));
+        self.0 = self.0.filter(|(it, ..)| Some(*it) == owed).or(new);
+        self.0.map_or(Duration::ZERO, |(_, since, then)| {
+            since.elapsed().saturating_sub(worked - then)
+        })
     }
 }
 
@@ -97,7 +104,7 @@ pub async fn watch_progress(node: &Node, replica: &Replica) {
     let (mut tick, mut root) = (Due::default(), Due::default());
     loop {
         sleep(TOUCH_EVERY).await;
-        let (state, term) = (&replica.applied().state, replica.followed_term());
+        let state = &replica.applied().state;
         // No leader can do without the keepers, nor publish a root in a dispute.
         let needs_tick = replica.clock.lock().read(Instant::now()) >= state.next_tick()
             && !state.added.is_stepped
@@ -106,8 +113,8 @@ pub async fn watch_progress(node: &Node, replica: &Replica) {
             && !replica.agreement.is_disputed()
             && !replica.stands_still()
             && !state.added.keeping.is_withholding();
-        let tick = tick.waited(term, needs_tick.then_some(state.time));
-        let root = root.waited(term, needs_root.then_some(state.head().height));
+        let tick = tick.waited(replica, needs_tick.then_some(state.time));
+        let root = root.waited(replica, needs_root.then_some(state.head().height));
         // The leader goes by its own clock, which may be behind this one.
         let tick = tick.saturating_sub(longest_count(state.tick_ms()));
         let is_overdue = tick.max(root.saturating_sub(node.config.root_interval))
@@ -124,7 +131,7 @@ pub async fn watch_leader(replica: &Replica) {
         sleep(TOUCH_EVERY).await;
         let term = replica.followed_term();
         let is_behind = !replica.was_current_within(SUSPECT_AFTER / 2);
-        let has_doubt = (behind.waited(term, is_behind.then_some(0)) >= SUSPECT_AFTER / 2)
+        let has_doubt = (behind.waited(replica, is_behind.then_some(0)) >= SUSPECT_AFTER / 2)
             | doubts.has_failed_write.swap(false, Ordering::Relaxed)
             | doubts.is_overdue.load(Ordering::Relaxed);
         let Some(term) = term.filter(|_| has_doubt) else { continue };

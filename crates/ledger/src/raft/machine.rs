@@ -10,6 +10,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use quietmeter_ledger_core::state::Outcome;
 use tokio::sync::watch;
 
+use super::intake::{Effort, size};
 use super::{Entry, LogId, Snapshot, StoredMembership, Types};
 use crate::disk::{Applied, Disk, Writing};
 use crate::duties::agree::{Agreement, Mark};
@@ -20,6 +21,7 @@ pub struct Machine {
     applied: watch::Sender<Arc<Applied>>,
     agreement: Arc<Agreement>,
     snapshot: Option<Arc<Applied>>,
+    pub effort: Arc<Effort>,
 }
 
 impl Machine {
@@ -30,7 +32,7 @@ impl Machine {
         agreement: Arc<Agreement>,
     ) -> Self {
         agreement.note(Mark::of(&applied.borrow()));
-        Self { disk, applied, agreement, snapshot: None }
+        Self { disk, applied, agreement, snapshot: None, effort: Arc::default() }
     }
 
     fn current(&self) -> Arc<Applied> {
@@ -83,10 +85,16 @@ impl RaftStateMachine<Types> for Machine {
             let (entries, responders): (Vec<_>, Vec<_>) =
                 batch.into_iter().collect::<io::Result<_>>()?;
             let mut applied = Applied::clone(&self.current());
+            let deposits = entries.iter().map(|entry: &Entry| match &entry.payload {
+                EntryPayload::Normal(change) => size(change),
+                _ => 0,
+            });
+            let deposits = deposits.sum();
             // The log holds these entries, and a restarted node answers nobody until it has applied
             // all that is committed. So this needs no sync of its own.
             let write = move |disk: &Writing| Ok((apply(disk, &mut applied, entries)?, applied));
-            let (outcomes, applied) = self.disk.write_unsynced(write).await?;
+            let (outcomes, applied) =
+                self.effort.on(deposits, self.disk.write_unsynced(write)).await?;
             outcomes.iter().for_each(|(_, mark)| self.agreement.note(*mark));
             self.applied.send_replace(Arc::new(applied));
             for (responder, (outcome, _)) in responders.into_iter().zip(outcomes) {

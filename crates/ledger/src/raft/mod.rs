@@ -2,6 +2,7 @@
 
 pub mod copy;
 pub mod copy_stubs;
+pub mod intake;
 mod log;
 mod machine;
 mod members;

@@ -11,7 +11,7 @@ use quietmeter_ledger_client::{Peer, Phase};
 use quietmeter_ledger_core::payouts::Entry;
 use quietmeter_ledger_core::state::{Change, Outcome};
 use quietmeter_shardmap::{Command, ShardMap};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::disk::{Applied, Disk};
@@ -21,10 +21,11 @@ use crate::duties::depose::Doubts;
 use crate::duties::keepers::Keepers;
 use crate::duties::witness::Witnesses;
 use crate::limits::{
-    HEARING, KEPT_WITHIN, LEAST_DEPOSITS, LONGEST_WRITE, PEER_CALL, READY_LASTS, SYNCS_PER_WRITE,
-    WAITING_CHANGES, WAITING_DEPOSITS,
+    BULK_WAIT, COPY_CALL, HEARING, KEPT_WITHIN, LONGEST_WRITE, PEER_CALL, READY_LASTS,
+    SYNCS_PER_WRITE,
 };
 use crate::node::Node;
+use crate::raft::intake::{Intake, is_bulky};
 use crate::raft::peers::{PeerAnswer, PeerRequest, Peers, mismatch, unavailable};
 use crate::raft::{self, Machine, Raft};
 use crate::serve::exit;
@@ -48,8 +49,7 @@ pub struct Replica {
     hearing_ends: OnceLock<Instant>,
     pub witnesses: Witnesses,
     pub keepers: Keepers,
-    waiting_deposits: Semaphore,
-    waiting_changes: Semaphore,
+    pub intake: Intake,
 }
 
 impl Replica {
@@ -63,6 +63,7 @@ impl Replica {
         let (publish, applied) = watch::channel(Arc::new(applied));
         let agreement = Arc::<Agreement>::default();
         let machine = Machine::new(node.disk.clone(), publish, agreement.clone());
+        let intake = Intake::new(machine.effort.clone());
         let raft = raft::start(node.id, &node.disk, &node.peers, machine).await?;
         // Spares a new cluster one election timeout. A working leader's followers turn it down.
         raft.trigger().elect(true).await?;
@@ -80,8 +81,7 @@ impl Replica {
             hearing_ends,
             witnesses: Witnesses::default(),
             keepers: Keepers::new(is_new),
-            waiting_deposits: Semaphore::new(WAITING_DEPOSITS),
-            waiting_changes: Semaphore::new(WAITING_CHANGES),
+            intake,
         })
     }
 
@@ -180,6 +180,7 @@ impl Replica {
         let Some(leader) = self.leader()? else { return self.commit(change).await };
         let moves_money = change.moves_money();
         let limit = self.write_limit() + if moves_money { KEPT_WITHIN / 4 } else { Duration::ZERO };
+        let limit = limit + if is_bulky(&change) { BULK_WAIT } else { Duration::ZERO };
         let answer = self.peers.call(&leader, PeerRequest::Propose(change), limit).await;
         match answer.inspect_err(|_| self.doubts.note_failed_write())? {
             PeerAnswer::Outcome(outcome) => {
@@ -211,7 +212,7 @@ impl Replica {
         if !self.was_current_within(READY_LASTS) {
             self.current().await?;
         }
-        let moves_money = change.moves_money();
+        let (moves_money, place) = (change.moves_money(), self.intake.place_for(&change).await?);
         if moves_money {
             self.account_for_shown().await?;
         }
@@ -225,22 +226,22 @@ impl Replica {
         if moves_money && self.agreement.is_disputed() {
             return Err(unavailable(DISPUTED));
         }
-        let place = match moves_money {
-            true => self.waiting_deposits.try_acquire_many(weight(&change)),
-            false => self.waiting_changes.try_acquire(),
+        // The entry stays in the log if its caller gives up, so it keeps its place.
+        let raft = self.raft.clone();
+        let writing = async move { (timeout(COPY_CALL, raft.client_write(change)).await, place) };
+        let outcome = timeout(self.paced(self.write_limit()), tokio::spawn(writing)).await;
+        let Ok(Ok((Ok(written), place))) = outcome else {
+            return Err(unavailable("a majority did not answer in time"));
         };
-        let _place = place.map_err(|_| unavailable("too many writes are waiting"))?;
-        match timeout(self.paced(self.write_limit()), self.raft.client_write(change)).await {
-            // The receipts are this node's own work, until a majority has done the same.
-            Ok(Ok(written)) if moves_money => {
-                let facts = self.applied().state.added.keeping.facts;
-                self.agree(written.log_id.index).await?;
-                self.until_kept(facts).await.map(|()| written.data)
-            }
-            Ok(Ok(written)) => Ok(written.data),
-            Ok(Err(_)) => Err(unavailable("the leader changed")),
-            Err(_) => Err(unavailable("a majority did not answer in time")),
+        let written = written.map_err(|_| unavailable("the leader changed"))?;
+        // The receipts are this node's own work, until a majority has done the same.
+        if moves_money {
+            let facts = self.applied().state.added.keeping.facts;
+            self.agree(written.log_id.index).await?;
+            drop(place);
+            self.until_kept(facts).await?;
         }
+        Ok(written.data)
     }
 
     /// `None` if it is this node.
@@ -285,15 +286,4 @@ fn is_idle(command: &Command, map: &ShardMap) -> bool {
         }
         _ => false,
     }
-}
-
-/// How much of the deposits' allowance a write takes.
-fn weight(change: &Change) -> u32 {
-    let count = match change {
-        Change::Deposit(offers) => offers.len(),
-        Change::PaidDeposit(offers) => offers.len(),
-        Change::Payouts(Entry::Replay(stubs)) => stubs.len(),
-        _ => 1,
-    };
-    count.clamp(LEAST_DEPOSITS, WAITING_DEPOSITS) as u32
 }

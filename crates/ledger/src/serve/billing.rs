@@ -273,6 +273,7 @@ async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
     for item in &request.deposits {
         check_once(node, item.once, &item.payment)?;
     }
+    let turn = node.replica()?.intake.turn(request.deposits.len()).await?;
     let (mut results, mut size) = (Vec::new(), 0);
     for items in request.deposits.chunks(BATCH) {
         let parse = |item: &Item| {
@@ -323,6 +324,7 @@ async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
             results.push(result.to_string());
         }
     }
+    drop(turn);
     let limit = node.config.root_interval + PATIENCE;
     let published = node.replica()?.applied_when(limit, |now| now.state.shown_size() >= size).await;
     published.ok_or_else(|| Failure::Unavailable("no root holds the deposits yet".into()))?;
