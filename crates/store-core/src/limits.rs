@@ -32,14 +32,15 @@ pub const TILL_CLOSING_INTERVAL: Tick = 10_000;
 pub const RESEND: Tick = 500;
 /// Before replicas that have all answered, but made no majority, are asked again.
 pub const REASK: Tick = 25;
-/// Once a node is past its capacity, a gateway lets only as many claims wait for it as it answers in its
-/// usual time and this much more, up to the second time in all. So few may always wait.
-pub const QUEUE_TIME: Tick = 300;
-pub const LONGEST_QUEUE: Tick = 1_000;
+/// Once a node is past its capacity, a gateway lets only as many claims wait for it as it answers in this time
+/// beyond the round trip, or if it answers in rare bursts, in up to the second. So few may always wait.
+pub const QUEUE_TIME: Tick = 700;
+pub const LONGEST_QUEUE: Tick = 1_400;
 pub const FEW_CLAIMS: usize = 8;
-/// It is past that once more than so many wait, who would take longer than the longest, and their number has
-/// grown over so many periods.
+/// It is past that once more than so many wait, who would take longer than this, and their wait has grown
+/// over so many periods.
 pub const MANY_CLAIMS: usize = 64;
+pub const LONG_QUEUE: Tick = 1_000;
 pub const QUEUE_PERIOD: Tick = 100;
 pub const GROWING_PERIODS: u32 = 3;
 /// The limit goes when half of it has not been taken for this long.
@@ -95,6 +96,12 @@ pub const SWEEP_INTERVAL: Tick = 250;
 pub const REPLICAS_PER_TICK: Tick = 32;
 /// The same, up to a sweep's interval, while nothing is due but routine rounds.
 pub const ROUTINE_REPLICAS_PER_TICK: Tick = 4;
+/// For each so many, it also waits as long as it has been late for those looks, up to the second time.
+pub const REPLICAS_PER_LATE_TICK: Tick = 128;
+pub const LONGEST_REST: Tick = 1_500;
+/// For each so much of that wait, a shard's routine rounds are put off by one more look, up to so many.
+pub const REST_PER_PASS: Tick = 32;
+pub const MOST_PASSES: u64 = 15;
 /// Each seat sweeps this much later than the one before, so that they seldom compete.
 pub const SWEEP_STAGGER: Tick = 500;
 /// By then an orphan has its refund (S5).
@@ -249,7 +256,10 @@ const _: () = {
     assert!(MAP_CONFIRMED_WITHIN + DEADLINE < CLOSING_HEEDED_AFTER, "second claims come first");
     assert!(SEARCH_WAIT + RESEND < DEADLINE, "a search is refused while its asker still waits");
     assert!(DEADLINE < SETTLE_PATIENCE, "only settling gives up on its caller and goes on");
-    assert!(SWEEP_INTERVAL < PAUSE && PAUSE < LEASE, "a pause is noticed before leases end");
+    assert!(
+        SWEEP_INTERVAL < LONGEST_REST && LONGEST_REST < PAUSE && PAUSE < LEASE,
+        "a pause is noticed before leases end"
+    );
     let last_sweep = LEASE + SWEEP_INTERVAL + (MAX_REPLICAS as Tick - 1) * SWEEP_STAGGER;
     assert!(last_sweep < REFUNDED_WITHIN, "every seat sweeps in time");
     let turns = (ORPHANS / 3).div_ceil(MAX_SWEEPS) as Tick;

@@ -52,6 +52,13 @@ impl Health {
         }
     }
 
+    /// This process has been so `late`, so that much of any silence may be its own.
+    pub fn excuse(&mut self, late: Duration, now: Instant) {
+        if let Some(pinged) = self.pinged {
+            self.heard = now.min(pinged.max(self.heard) + late);
+        }
+    }
+
     /// For a link that may lead to a process that has ended. A ping is due, and must be answered soon.
     pub fn doubt(&mut self) {
         (self.next_ping, self.pong_timeout) = (self.heard, DOUBTED_PONG_TIMEOUT);
@@ -98,7 +105,7 @@ impl Health {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::limits::LAST_PING_GAP;
+    use crate::limits::{BUSY_CHECK, LAST_PING_GAP};
 
     const TRIP: Duration = Duration::from_millis(20);
 
@@ -165,6 +172,18 @@ mod tests {
         assert_eq!(health.hail(late), 2 * TRIP);
         health.on_message(late);
         assert!(health.hail(late).is_zero());
+    }
+
+    #[test]
+    fn an_observer_that_is_late_again_and_again_waits_longer_and_still_accuses() {
+        let (start, late) = (Instant::now(), 4 * BUSY_CHECK);
+        let (mut health, mut now) = (measured(start), start + SILENCE);
+        assert!(health.start_ping(now, true));
+        while !health.is_dead(now) {
+            now += BUSY_CHECK + late;
+            health.excuse(late, now);
+        }
+        assert!((5 * PONG_TIMEOUT..6 * PONG_TIMEOUT).contains(&(now - start)));
     }
 
     #[test]

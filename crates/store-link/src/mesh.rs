@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::dial::{News, keep_open};
 use crate::health::Health;
-use crate::limits::{BUSY_CHECK, IDLE_CHECK, LAST_PING_GAP, SILENCE};
+use crate::limits::{BUSY_CHECK, IDLE_CHECK, LAST_PING_GAP};
 use crate::wire::Frame;
 use crate::{Inbox, Post};
 
@@ -246,11 +246,12 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
     }
 
     fn check_links(&mut self, now: Instant) {
-        let was_paused = now > self.next_check + SILENCE;
+        let late = now - self.next_check;
         self.next_check = now + IDLE_CHECK.min(self.ping_gap);
         for open in self.peers.iter_mut().flatten().filter_map(|peer| peer.open.as_mut()) {
-            // The silence was this process's own, or the pong is behind a long message.
-            if was_paused || open.health.awaits_pong() && open.sender.take_progress() {
+            open.health.excuse(late, now);
+            // The pong is behind a long message.
+            if open.health.awaits_pong() && open.sender.take_progress() {
                 open.health.on_message(now);
             }
             if open.health.is_dead(now) {

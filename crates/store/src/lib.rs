@@ -8,6 +8,7 @@
 
 mod callers;
 mod commits;
+mod from_peers;
 mod keeper;
 mod ledger;
 mod life;

@@ -20,9 +20,12 @@ pub const LONE_CYCLE: Duration = Duration::from_micros(1500);
 /// After a sync that took longer, the serving thread leaves the next one to the disk's own thread.
 pub const QUICK_SYNC: Duration = Duration::from_millis(4);
 
-/// Peers' messages get at least this long in each cycle, and longer while more than so many wait.
+/// Peers' messages get at least this long in each cycle, and half as long as callers' took. They get longer
+/// while more than so many wait, or so many portions of more than a few records.
 pub const PEER_TURN: Duration = Duration::from_millis(1);
-pub const WAITING_PEER_MESSAGES: usize = 64;
+pub const WAITING_PEER_MESSAGES: usize = 4096;
+pub const WAITING_PORTIONS: usize = 64;
+pub const FEW_RECORDS: usize = 32;
 
 /// How often an idle link to a peer is pinged. Its silence is what gets a dead peer benched (S12).
 pub const PEER_PING: Duration = Duration::from_secs(1);

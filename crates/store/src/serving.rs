@@ -1,6 +1,5 @@
 //! The loop that feeds a node and carries out what it decides.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,10 +16,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::callers::{Callers, Heard, Latest};
 use crate::commits::Commits;
+use crate::from_peers::FromPeers;
 use crate::ledger::Ledger;
 use crate::limits::{
     DRAIN, GATEWAYS_REDIAL, HUNG_POLL, PEER_PING, PEER_TURN, SEAL_INTERVAL, SEARCHES_IN_A_ROW,
-    STABLE, USAGE_INTERVAL, WAITING_PEER_MESSAGES,
+    STABLE, USAGE_INTERVAL,
 };
 use crate::metrics::{Metrics, record_usage};
 use crate::restarts::Restarts;
@@ -52,8 +52,7 @@ pub struct Serving {
     callers: Callers,
     searches: Searches,
     peers: Mesh<PeerMessage>,
-    /// Peers' messages that wait until this cycle's votes have left.
-    from_peers: VecDeque<(NodeId, PeerMessage)>,
+    from_peers: FromPeers,
     /// How many former shards' holders are among `peers` (M6).
     leaving: usize,
     /// The node's readiness, as of its [`Node::attended`].
@@ -91,7 +90,7 @@ impl Serving {
             peers: Mesh::new(credentials).pinging_every(PEER_PING),
             ledger,
             searches: Searches::new(),
-            from_peers: VecDeque::new(),
+            from_peers: FromPeers::default(),
             leaving: 0,
             readiness: (0, false),
             commits: Commits::new(),
@@ -279,7 +278,7 @@ impl Serving {
                 }
                 Heard::Peer(node, message)
                     if !self.callers.is_news(now, &self.ledger.maps.borrow(), node, &message) => {}
-                Heard::Peer(node, message) => self.from_peers.push_back((node, message)),
+                Heard::Peer(node, message) => self.from_peers.push(node, message),
                 Heard::PeerConnected(node) => self.peers.redial(node),
                 Heard::Mark(mark) => self.node.on_shown_mark(tick, mark),
             }
@@ -303,16 +302,16 @@ impl Serving {
 
     /// Votes go first, and peers get the rest of the cycle. Their portions come for all shards at once,
     /// and each can take milliseconds.
-    async fn serve(&mut self, now: Instant) -> Result<Instant, End> {
-        let next = self.step(now)?;
+    async fn serve(&mut self, began: Instant) -> Result<Instant, End> {
+        let next = self.step(began)?;
         if self.from_peers.is_empty() {
             return Ok(next);
         }
         tokio::task::yield_now().await;
         let mut now = Instant::now();
-        let turn_ends = self.commits.next_cycle().max(now + PEER_TURN);
-        while (now < turn_ends || self.from_peers.len() > WAITING_PEER_MESSAGES)
-            && let Some((node, message)) = self.from_peers.pop_front()
+        let turn_ends = self.commits.next_cycle().max(now + PEER_TURN.max((now - began) / 2));
+        while (now < turn_ends || self.from_peers.is_overfull())
+            && let Some((node, message)) = self.from_peers.pop()
         {
             self.hear_peer(self.clock.tick_at(now), node, message);
             now = Instant::now();
@@ -325,7 +324,7 @@ impl Serving {
         let tick = self.clock.tick_at(now);
         while let Some(event) = self.peers.next_event(now) {
             match event {
-                MeshEvent::Message(node, message) => self.from_peers.push_back((node, message)),
+                MeshEvent::Message(node, message) => self.from_peers.push(node, message),
                 MeshEvent::Distance(node, distance) => {
                     self.node.on_link(tick, node, distance);
                     self.metrics.peers_down.set(self.peers.links_down() as f64);

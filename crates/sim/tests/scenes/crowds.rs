@@ -26,8 +26,9 @@ struct Scene {
     gateways: usize,
     /// Calls a second, at each tick.
     offered: fn(Tick) -> u64,
-    /// Whether a node reads at a tick.
+    /// Whether a node runs at a tick, and how many times faster than usual.
     works: fn(usize, Tick) -> bool,
+    speed: usize,
     /// From reading a question until its answer is back.
     sync: fn(Tick) -> Tick,
     /// When the first node dies.
@@ -46,6 +47,7 @@ const CALM: Scene = Scene {
     gateways: 3,
     offered: |_| CAPACITY / 2,
     works: |_, _| true,
+    speed: 1,
     sync: |_| 5,
     loss: Tick::MAX,
 };
@@ -81,11 +83,12 @@ impl Scene {
             owed %= 1000;
             for (node, (unread, answers)) in unread.iter_mut().zip(&mut answers).enumerate() {
                 let read = usize::from((self.works)(node, now) && (node > 0 || now < self.loss))
+                    * self.speed
                     * MESSAGES_A_TICK;
                 let asked = unread.drain(..read.min(unread.len()));
                 let due = now + (self.sync)(now);
                 answers.extend(asked.filter_map(|(from, tag)| Some((due, from, tag?))));
-                while let Some((_, to, tag)) = answers.pop_front_if(|it| it.0 <= now) {
+                while let Some((_, to, tag)) = answers.pop_front_if(|it| read > 0 && it.0 <= now) {
                     let reply = Reply { tag, view, answer: ReplicaAnswer::Yes };
                     gateways[to].on_reply(now, NodeId(node as u32), reply);
                 }
@@ -149,6 +152,15 @@ fn so_it_does_when_a_node_dies_at_the_peak() {
     assert!(served_in_the_rush(&seconds) > CAPACITY * 2 / 3 * 8 / 10, "{seconds:?}");
     assert_eq!(sum(&seconds, |it| it.failed), 0, "{seconds:?}");
     assert_eq!(sum(&seconds[RUSH.end + 3..], |it| it.refused), 0, "{seconds:?}");
+}
+
+/// Each node runs for a few milliseconds now and then, so even a short queue takes long.
+#[test]
+fn so_it_does_on_starved_cores() {
+    let works =
+        |node, now| Dice::new(3 * (now / 160) + node as u64).below(40) as Tick == now / 4 % 40;
+    let seconds = Scene { offered: rush::<50>, works, speed: 40, ..CALM }.run();
+    assert!(served_in_the_rush(&seconds) > CAPACITY * 8 / 10, "{seconds:?}");
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! The claims that wait for one node, and how many it has room for.
 //!
 //! A node answers in order. So a queue that outgrows a claim's deadline serves nobody, and only those who
-//! ask can keep it short. A stall also leaves a long queue, but that one shrinks, and is better served late.
+//! ask can keep it short. A stall or a slow disk also makes a long queue, but its wait does not grow, and
+//! it is better served late.
 //! Wide searches have queues of their own, which anyone can fill, so only narrow claims count.
 
 use std::collections::BTreeSet;
@@ -10,9 +11,12 @@ use quietmeter_shardmap::{Bench, NodeId, Shard};
 
 use crate::Tick;
 use crate::limits::{
-    FEW_CLAIMS, GROWING_PERIODS, LONGEST_QUEUE, MANY_CLAIMS, QUEUE_PERIOD, QUEUE_TIME, RESEND,
-    ROOMY_TIME,
+    FEW_CLAIMS, GROWING_PERIODS, LONG_QUEUE, LONGEST_QUEUE, MANY_CLAIMS, QUEUE_PERIOD, QUEUE_TIME,
+    RESEND, ROOMY_TIME,
 };
+
+/// About so many periods are in the averages.
+const PERIODS_KEPT: u64 = 8;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Queue {
@@ -21,10 +25,8 @@ pub(super) struct Queue {
     /// The votes of the last few periods, and their time.
     votes: u64,
     time: Tick,
-    /// How long a vote takes with no queue ahead of it, for the distance and the disk.
-    usual: Tick,
-    /// For how many periods in a row the queue has been long, and how many waited after the first.
-    long: Option<(u32, usize)>,
+    /// For how many periods in a row the queue has been long, and how long its votes took at first.
+    long: (u32, Option<Tick>),
     /// How many may wait, and when half as many last did.
     limit: Option<(usize, Tick)>,
     /// When the last question that it has voted on had left, and when that vote came.
@@ -35,10 +37,9 @@ pub(super) struct Queue {
 #[derive(Clone, Copy, Default)]
 struct Period {
     began: Tick,
-    waiting: usize,
-    expired: usize,
+    has_expiries: bool,
     votes: u64,
-    quickest: Option<Tick>,
+    waited: Tick,
 }
 
 impl Queue {
@@ -53,16 +54,15 @@ impl Queue {
 
     /// A claim has given up. The node has yet to read it all the same.
     pub fn expired(&mut self) {
-        self.period.expired += 1;
+        self.period.has_expiries = true;
     }
 
     /// The node has voted on a question that had left by `sent`.
     pub fn voted(&mut self, sent: Tick, now: Tick, is_claim: bool) {
         (self.reached, self.voted) = (self.reached.max(sent), now);
         if is_claim {
-            let took = now.saturating_sub(sent);
             self.period.votes += 1;
-            self.period.quickest = Some(self.period.quickest.map_or(took, |it| it.min(took)));
+            self.period.waited += now.saturating_sub(sent);
         }
     }
 
@@ -85,33 +85,28 @@ impl Queue {
         if self.crowding() >= 2 {
             self.limit.iter_mut().for_each(|(_, used_at)| *used_at = now);
         }
-        if now < self.period.began + QUEUE_PERIOD.max(self.usual) {
+        if now < self.period.began + QUEUE_PERIOD {
             return;
         }
-        let next = Period { began: now, waiting: self.waiting, ..Period::default() };
+        let next = Period { began: now, ..Period::default() };
         let last = std::mem::replace(&mut self.period, next);
-        self.votes = self.votes * 3 / 4 + last.votes;
-        self.time = self.time * 3 / 4 + (now - last.began).min(LONGEST_QUEUE);
-        let disk = self.usual.saturating_sub(round_trip);
-        let allowed = round_trip + (disk * 3 / 2 + QUEUE_TIME).min(LONGEST_QUEUE);
-        let room = FEW_CLAIMS.max((self.votes * allowed / self.time) as usize);
+        let length = now - last.began;
+        self.votes = self.votes * (PERIODS_KEPT - 1) / PERIODS_KEPT + last.votes;
+        self.time = self.time * (PERIODS_KEPT - 1) / PERIODS_KEPT + length.min(LONGEST_QUEUE);
+
         // The average lags behind a load that has only just risen.
-        let too_long = round_trip + disk + LONGEST_QUEUE;
-        let [lately, just_now] =
-            [self.votes * too_long / self.time, last.votes * too_long / (now - last.began)];
-        let is_long = self.waiting > MANY_CLAIMS.max(lately.max(just_now) as usize);
-        let (periods, at_first) = self.long.unwrap_or((0, self.waiting));
-        let at_first = at_first.saturating_sub(last.expired);
-        self.long = is_long.then_some((periods + 1, at_first));
-        let is_past_capacity = is_long && periods + 1 >= GROWING_PERIODS && self.waiting > at_first;
-        let quickest = last.quickest.map_or(self.usual, |it| it.min(round_trip + LONGEST_QUEUE));
-        self.usual = match self.limit {
-            _ if quickest < self.usual => quickest,
-            None if self.waiting <= last.waiting => (31 * self.usual + quickest).div_ceil(32),
-            // If a slower disk has been taken for a queue, the limit falls to a few, and that shows it.
-            Some((FEW_CLAIMS, _)) if self.waiting <= FEW_CLAIMS => self.usual.midpoint(quickest),
-            _ => self.usual,
-        };
+        let rates = [(self.votes, self.time), (last.votes, length)];
+        let is_over =
+            |(votes, time)| self.waiting as u64 * time > votes * (round_trip + LONG_QUEUE);
+        let is_long = self.waiting > MANY_CLAIMS && rates.into_iter().all(is_over);
+        let (wait, (periods, at_first)) = (last.waited.checked_div(last.votes), self.long);
+        self.long = if is_long { (periods + 1, at_first.or(wait)) } else { (0, None) };
+        let grows = last.has_expiries || at_first.is_some_and(|it| wait > Some(it + QUEUE_PERIOD));
+        let is_past_capacity = self.long.0 >= GROWING_PERIODS && grows;
+
+        // A slow disk or a starved core answers in bursts, one to a period, and even a lone claim may wait for two.
+        let allowed = round_trip + (2 * self.time / PERIODS_KEPT).clamp(QUEUE_TIME, LONGEST_QUEUE);
+        let room = FEW_CLAIMS.max((self.votes * allowed / self.time) as usize);
         let used_at = self.limit.map(|(_, used_at)| used_at);
         let begins = is_past_capacity.then_some(now);
         self.limit = begins.or(used_at).map(|used_at| (room, used_at));

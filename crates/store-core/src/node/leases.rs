@@ -53,7 +53,10 @@ impl<S: Storage> Node<S> {
     /// Comes before any input. A node that is long overdue was paused, and may have heartbeats yet
     /// to read.
     pub(super) fn set_time(&mut self, now: Tick) {
-        if now >= std::mem::replace(&mut self.io.now, now).max(self.due) + PAUSE {
+        let late =
+            now.saturating_sub(std::mem::replace(&mut self.io.now, now).max(self.attends_at()));
+        self.lateness.add(late);
+        if late >= PAUSE {
             self.replicas.values_mut().for_each(|replica| replica.renew_leases(now));
         }
     }

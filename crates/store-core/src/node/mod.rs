@@ -7,6 +7,7 @@ mod download;
 mod holes;
 mod horizon;
 mod io;
+mod lateness;
 mod leases;
 mod leaving;
 mod marking;
@@ -32,6 +33,7 @@ use quietmeter_shardmap::{Command, Incarnation, MarkReport, NodeId, Shard, Shard
 
 use self::admission::Admission;
 use self::io::{Asker, Io};
+use self::lateness::Lateness;
 use self::marking::Marking;
 use self::membership::{Identity, Stop};
 pub use self::membership::{last_rejoin, noted_mark, noted_milestone, subtotals_of};
@@ -100,6 +102,7 @@ pub struct Node<S> {
     /// When the replicas next need attention, and when they were last swept.
     due: Tick,
     swept: Tick,
+    lateness: Lateness,
     /// Counts the times that they have had it.
     attended: u64,
     /// [`Self::open_records`] as of the last.
@@ -153,6 +156,7 @@ impl<S: Storage> Node<S> {
             searches: Searches::new(),
             due: now,
             swept: now,
+            lateness: Lateness::default(),
             attended: 0,
             open_lately: 0,
             copied_at: None,
@@ -220,7 +224,11 @@ impl<S: Storage> Node<S> {
     }
 
     pub fn next_tick(&self) -> Tick {
-        self.coordinator.next_tick().map_or(self.due, |due| due.min(self.due))
+        self.coordinator.next_tick().unwrap_or(Tick::MAX).min(self.attends_at())
+    }
+
+    fn attends_at(&self) -> Tick {
+        self.due.max(self.lateness.rests_until)
     }
 
     pub fn synced(&mut self, now: Tick, barrier: Barrier) {
@@ -467,7 +475,7 @@ impl<S: Storage> Node<S> {
     /// Runs whatever is due, and passes messages between the replicas and the coordinator.
     fn settle_down(&mut self) {
         loop {
-            if self.io.now >= self.due
+            if self.io.now >= self.attends_at()
                 && let Err(damaged) = self.attend()
             {
                 self.repair(damaged);
@@ -516,7 +524,9 @@ impl<S: Storage> Node<S> {
             if !replica.audits.is_empty() {
                 due = due.min(now + REASK);
             }
-            let next_round = replica.pull(&mut self.io, announced);
+            let is_put_off =
+                !self.lateness.has_time_for(shard, self.attended) && replica.is_routine();
+            let next_round = if is_put_off { now } else { replica.pull(&mut self.io, announced) };
             due = due.min(if replica.is_routine() {
                 next_round.max(next_routine)
             } else {
@@ -525,6 +535,7 @@ impl<S: Storage> Node<S> {
             due = due.min(replica.seek_waiver(&mut self.io, &self.coordinator));
         }
         sweeps.then(|| self.order_orphans());
+        self.lateness.rest(now, self.replicas.len());
         self.open_lately = self.open_records();
         self.admission.open_records = self.open_lately;
         self.copied_at = self.oldest_copy();
