@@ -49,7 +49,23 @@ impl Doubts {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Moment {
+    term: Option<u64>,
+    now: Instant,
+    /// For how long this node has been applying entries, in all.
+    worked: Duration,
+}
+
 impl Replica {
+    fn moment(&self) -> Moment {
+        Moment {
+            term: self.followed_term(),
+            now: Instant::now(),
+            worked: self.intake.effort.total(),
+        }
+    }
+
     /// `None` unless this node follows a leader.
     fn followed_term(&self) -> Option<u64> {
         self.leader().ok()??;
@@ -89,13 +105,12 @@ struct Due(Option<((u64, u64), Instant, Duration)>);
 
 impl Due {
     /// `work` tells one piece from the next. Each leader gets the whole time for it.
-    fn waited(&mut self, replica: &Replica, work: Option<u64>) -> Duration {
-        let (owed, worked) = (replica.followed_term().zip(work), replica.intake.effort.total());
-        let new = owed.map(|it| (it, Instant::now(), worked));
+    fn waited(&mut self, Moment { term, now, worked }: Moment, work: Option<u64>) -> Duration {
+        let owed = term.zip(work);
+        let new = owed.map(|it| (it, now, worked));
         self.0 = self.0.filter(|(it, ..)| Some(*it) == owed).or(new);
-        self.0.map_or(Duration::ZERO, |(_, since, then)| {
-            since.elapsed().saturating_sub(worked - then)
-        })
+        self.0
+            .map_or(Duration::ZERO, |(_, since, then)| (now - since).saturating_sub(worked - then))
     }
 }
 
@@ -113,8 +128,8 @@ pub async fn watch_progress(node: &Node, replica: &Replica) {
             && !replica.agreement.is_disputed()
             && !replica.stands_still()
             && !state.added.keeping.is_withholding();
-        let tick = tick.waited(replica, needs_tick.then_some(state.time));
-        let root = root.waited(replica, needs_root.then_some(state.head().height));
+        let tick = tick.waited(replica.moment(), needs_tick.then_some(state.time));
+        let root = root.waited(replica.moment(), needs_root.then_some(state.head().height));
         // The leader goes by its own clock, which may be behind this one.
         let tick = tick.saturating_sub(longest_count(state.tick_ms()));
         let is_overdue = tick.max(root.saturating_sub(node.config.root_interval))
@@ -131,7 +146,8 @@ pub async fn watch_leader(replica: &Replica) {
         sleep(TOUCH_EVERY).await;
         let term = replica.followed_term();
         let is_behind = !replica.was_current_within(SUSPECT_AFTER / 2);
-        let has_doubt = (behind.waited(replica, is_behind.then_some(0)) >= SUSPECT_AFTER / 2)
+        let has_doubt = (behind.waited(replica.moment(), is_behind.then_some(0))
+            >= SUSPECT_AFTER / 2)
             | doubts.has_failed_write.swap(false, Ordering::Relaxed)
             | doubts.is_overdue.load(Ordering::Relaxed);
         let Some(term) = term.filter(|_| has_doubt) else { continue };
@@ -161,4 +177,20 @@ async fn has_majority(replica: &Replica, term: u64) -> bool {
         std::future::ready(matches!(answer, PeerAnswer::Seconded(true)))
     };
     answers.filter(agrees).take(others).count().await == others
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_is_overdue_only_for_the_time_in_which_this_node_had_nothing_to_apply() {
+        let (mut root, start, seconds) = (Due::default(), Instant::now(), Duration::from_secs);
+        let mut waited = |term, at, worked| {
+            let at = Moment { term: Some(term), now: start + seconds(at), worked: seconds(worked) };
+            root.waited(at, Some(7)).as_secs()
+        };
+        let waits = [waited(1, 0, 3), waited(1, 9, 11), waited(1, 14, 11), waited(2, 15, 11)];
+        assert_eq!(waits, [0, 1, 6, 0]);
+    }
 }

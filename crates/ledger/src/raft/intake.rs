@@ -130,3 +130,40 @@ impl Effort {
         self.0.lock().per_deposit
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use quietmeter_credit::tree::Leaf;
+    use quietmeter_ledger_core::state::Offer;
+    use quietmeter_protocol::{Commitment, Element, Money};
+
+    use super::*;
+
+    fn deposits(count: usize) -> Change {
+        let leaf = Leaf { commitment: Commitment(Element::from(1)), amount: Money::MAX };
+        Change::Deposit(vec![Offer { leaf, opened: 0 }; count])
+    }
+
+    #[tokio::test]
+    async fn the_log_takes_as_many_batches_as_are_soon_applied_and_brief_writes_pass() {
+        for (micros, batches) in [(0, 8), (100, 5), (250, 2), (9000, 2)] {
+            let intake = Intake::new(Arc::default());
+            intake.effort.0.lock().per_deposit = Duration::from_micros(micros);
+            let place = |change| intake.place_for(&change).now_or_never().map(Result::unwrap);
+            let mut places = Vec::from_iter(std::iter::from_fn(|| place(deposits(BATCH))));
+            assert_eq!(places.len(), batches);
+            assert!(place(deposits(1)).is_some() && place(Change::Tick(0)).is_some());
+            places.pop();
+            assert!(place(deposits(BATCH)).is_some());
+        }
+    }
+
+    #[tokio::test]
+    async fn long_requests_begin_a_few_at_a_time_and_a_brief_one_at_once() {
+        let intake = Intake::new(Arc::default());
+        let turns = Vec::from_iter(std::iter::from_fn(|| intake.turn(7000).now_or_never()));
+        assert_eq!(turns.len(), BULK_BATCHES);
+        assert!(matches!(intake.turn(1).now_or_never(), Some(Ok(None))));
+    }
+}

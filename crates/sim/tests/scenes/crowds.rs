@@ -40,6 +40,7 @@ struct Second {
     served: u64,
     refused: u64,
     failed: u64,
+    /// Of the calls that began in it.
     slowest: Tick,
 }
 
@@ -66,6 +67,7 @@ impl Scene {
         let mut unread: [VecDeque<(usize, Option<Tag>)>; 3] = Default::default();
         let mut answers: [VecDeque<(Tick, usize, Tag)>; 3] = Default::default();
         let (mut seconds, mut began, mut owed) = (vec![Second::default(); SECONDS], vec![], 0);
+        let mut slowest = [0; SECONDS];
         for now in 0..SECONDS as Tick * 1000 {
             let second = &mut seconds[now as usize / 1000];
             owed += (self.offered)(now);
@@ -112,14 +114,16 @@ impl Scene {
                         }
                         Effect::Done { job, outcome: Outcome::Settled(_) } => {
                             second.served += 1;
-                            second.slowest = second.slowest.max(now - began[job as usize]);
+                            let began = began[job as usize];
+                            let its_own = &mut slowest[began as usize / 1000];
+                            *its_own = (now - began).max(*its_own);
                         }
                         Effect::Done { .. } => second.failed += 1,
                     }
                 }
             }
         }
-        seconds
+        seconds.into_iter().zip(slowest).map(|(it, slowest)| Second { slowest, ..it }).collect()
     }
 }
 
@@ -215,4 +219,22 @@ fn a_dead_gateways_many_calls_are_refunded_in_time_by_distant_seats() {
         }
     }
     assert_eq!([0, 1, 2].map(|pid| stage.node(pid).open_records()), [0; 3]);
+}
+
+#[test]
+fn a_node_that_is_always_late_walks_its_shards_seldom_and_still_refunds_in_time() {
+    const TURN: Tick = 112;
+    let mut stage = Stage::with_shards(3, 0, 1024);
+    assert!((0..3).all(|pid| stage.grants(pid, 1)));
+    let (died, walks, mut turns) = (stage.now, stage.node(0).attended(), 0);
+    while (0..3).any(|pid| stage.node(pid).open_records() > 0) {
+        (stage.now, turns) = (stage.now + TURN, turns + 1);
+        assert!(stage.now < died + REFUNDED_WITHIN);
+        // A link that comes or goes asks for a walk, as most of a busy node's news does.
+        let now = stage.now;
+        stage.node(0).on_link(now, NodeId(9), (turns % 2 == 0).then_some(1));
+        stage.talk(&[0, 1, 2], 0);
+    }
+    let walks = stage.node(0).attended() - walks;
+    assert!(4 * walks < turns, "{walks} walks in {turns} turns");
 }
