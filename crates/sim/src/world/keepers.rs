@@ -15,7 +15,7 @@ use quietmeter_ledger_core::state::{Change, Offer};
 use quietmeter_protocol::{
     Commitment, DeploymentId, Money, Notices, Nullifier, PAYOUT_UNIT, VoucherKey,
 };
-use quietmeter_shardmap::{Liveness, NodeId};
+use quietmeter_shardmap::{Liveness, NodeId, ShardMap};
 use quietmeter_store_core::{Tick, noted_milestone};
 
 use super::healing::QUIET;
@@ -346,8 +346,10 @@ impl World {
         let Ledger { is_halted, is_refused, .. } = *self.ledger();
         // A snapshot of a restore that was given up waits for processes that have a later one's map.
         let (version, waits) = (self.map.version(), self.healing && self.map.awaits_nodes());
+        // It takes the versions that it is shown, so it may have just the same as that one.
+        let is_later = |map: &ShardMap| (map.version(), !map.is_restoring()) > (version, false);
         let is_outdated =
-            waits && self.pids().into_iter().any(|it| self.process(it).map.version() > version);
+            waits && self.pids().into_iter().any(|it| is_later(&self.process(it).map));
         if acts && (is_halted || is_refused || is_outdated) {
             self.restore_now();
         } else if acts

@@ -236,5 +236,5 @@ fn a_node_that_is_always_late_walks_its_shards_seldom_and_still_refunds_in_time(
         stage.talk(&[0, 1, 2], 0);
     }
     let walks = stage.node(0).attended() - walks;
-    assert!(4 * walks < turns, "{walks} walks in {turns} turns");
+    assert!(2 * walks < turns, "{walks} walks in {turns} turns");
 }

@@ -65,6 +65,7 @@ impl Plan {
 #[derive(Default)]
 pub(super) struct Links {
     links: Vec<Link>,
+    wary_until: Tick,
 }
 
 impl Links {
@@ -94,8 +95,9 @@ impl Links {
     }
 
     pub fn review(&mut self, node: NodeId, now: Tick) {
-        let Link { queue, round_trip, .. } = self.get_mut(node);
-        queue.review(now, *round_trip);
+        if let Some(Link { queue, round_trip, .. }) = self.links.get_mut(node.0 as usize) {
+            queue.review(now, *round_trip, &mut self.wary_until);
+        }
     }
 
     pub fn crowds(&self) -> Crowds {

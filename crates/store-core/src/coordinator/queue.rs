@@ -81,7 +81,9 @@ impl Queue {
     }
 
     /// Comes before each answer. A silent node is judged by its link, and not here.
-    pub fn review(&mut self, now: Tick, round_trip: Tick) {
+    ///
+    /// Until `wary_until` some node has been past its capacity, and a long queue need not grow to show the same.
+    pub fn review(&mut self, now: Tick, round_trip: Tick, wary_until: &mut Tick) {
         if self.crowding() >= 2 {
             self.limit.iter_mut().for_each(|(_, used_at)| *used_at = now);
         }
@@ -102,7 +104,9 @@ impl Queue {
         let (wait, (periods, at_first)) = (last.waited.checked_div(last.votes), self.long);
         self.long = if is_long { (periods + 1, at_first.or(wait)) } else { (0, None) };
         let grows = last.has_expiries || at_first.is_some_and(|it| wait > Some(it + QUEUE_PERIOD));
-        let is_past_capacity = self.long.0 >= GROWING_PERIODS && grows;
+        let has_grown = self.long.0 >= GROWING_PERIODS && grows;
+        has_grown.then(|| *wary_until = now + ROOMY_TIME);
+        let is_past_capacity = is_long && now < *wary_until;
 
         // A slow disk or a starved core answers in bursts, one to a period, and even a lone claim may wait for two.
         let allowed = round_trip + (2 * self.time / PERIODS_KEPT).clamp(QUEUE_TIME, LONGEST_QUEUE);
