@@ -108,6 +108,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [What a stream costs](gathering.md). Passing on several events in one write.
 - [Fewer threads for a light load](io-threads.md). A busy thread costs less for each call, so use as few as will do.
 - [A lost node, a dead gateway, and too much load](overload.md). What callers see in each case.
+- [Bounding the work under way by its measured delay](bounding-work.md). Long uploads, first claims and deposits past their capacity.
 - [Paying callers first](paying-callers-first.md). One memory budget, in which unpaid work gives way.
 - [Several backends, and when a request may be sent again](backend-pools.md). A request moves on only if the first server cannot have had it.
 - [Getting real clients to a sector's gateway](routing-clients.md). By balancer or by DNS name, and never by the wallet's list.

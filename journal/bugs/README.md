@@ -31,15 +31,20 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A ledger that had gone back moved money before it met a witness that knew](blank-witness-ends-the-hearing.md)
 - [A stalled log reader hung calls](blocked-stderr-hangs-calls.md)
 - [`balance` and `history` listed money twice, or blamed a copy](books-by-amounts.md)
+- [A burst of deposits deposed healthy leaders](burst-of-deposits-deposes-leaders.md)
 - [A busy gateway forgot answers that were in flight](busy-gateway-forgets-answer.md)
 - [A backend that died during a long download was paid in full](backend-death-charges-long-download.md)
 - [A call that left just before an outage could not be collected](call-that-left-just-before-outage-cannot-be-collected.md)
 - [A collected answer had the first try's JSON-RPC id](collected-answer-has-the-earlier-rpc-id.md)
 - [A date that was put right lost a paid answer](corrected-date-loses-answer-and-pays-twice.md)
+- [A dead gateway's many calls were refunded late](many-orphans-are-refunded-late.md)
+- [An overloaded store served nothing](overloaded-store-serves-nothing.md)
+- [A rush of long prompts stopped a gateway for good](rush-of-long-prompts.md)
 - [A busy gateway threw paid images away, and charged for them](slow-line-at-peak-loses-charged-images.md)
 - [A full gateway dropped bytes that were still on their way](full-gateway-drops-bytes-on-their-way.md)
 - [A full disk made a paused download cost its price](full-gateway-disk-charges-paused-download.md)
 - [A closed line made half a download cost its price](closed-line-makes-broken-download-cost-its-price.md)
+- [A starved store node did little but its own upkeep](starved-node-does-only-upkeep.md)
 - [A reply that died with its backend's machine cost its price](vanished-server-makes-broken-reply-cost-its-price.md)
 - [A download that broke after an hour cost its whole price](late-break-costs-whole-price.md)
 - [A tool could be charged after a stream that its path names had ended](path-named-session-outlives-its-stream.md)
