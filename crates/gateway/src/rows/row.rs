@@ -574,7 +574,7 @@ impl Row {
         let Link::Lost { latest, .. } = self.link else { return None };
         let is_worth_it = match self.is_in_doubt() {
             // Its going would be the gateway's own fault. New calls are refused for the room instead (A7).
-            true if !self.is_delivered() || self.awaits_a_disk() => true,
+            true if !self.is_delivered() || self.stored != Stored::No => true,
             true => used < room || doubted < room / DOUBTED_ROOM_SHARE,
             false => self.fits_spare([used, doubted, room]) && self.place().is_none(),
         };

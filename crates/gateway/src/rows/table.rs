@@ -660,7 +660,7 @@ mod tests {
         for entry in (0..50).map(|number| chat(&table, number)) {
             events.iter().for_each(|event| send(&entry, event));
             entry.write(|row| (row.end(Some(trailers.clone()), now()), row.ticket = Some(None)));
-            entry.write(|row| row.stored = Stored::Refused);
+            entry.write(|row| row.stored = Stored::Parked);
             table.leave(&entry, 1, RESUME_TIME);
             unpacked += entry.write(|row| row.memory());
             entry.pack_if_crowded();
@@ -825,36 +825,20 @@ mod tests {
     }
 
     #[test]
-    fn rows_in_doubt_stay_in_half_of_a_room_that_others_have_filled() {
-        let table = Table::new();
-        let _running = row(&table, 199, 2 << 20, 0);
-        let deliver = |number: u8| {
-            let entry = row(&table, number, 16_000, 0);
-            let word = if number.is_multiple_of(2) { Word::Promised } else { Word::Arrived };
-            entry.write(|row| (row.end(Some(Trailers::default()), now()), row.hear(1, word)));
-            entry.write(|row| row.stored = Stored::Refused);
+    fn a_row_that_no_disk_has_stays_for_ten_minutes_however_full_the_memory_is() {
+        for (stored, stays) in
+            [(Stored::Due, true), (Stored::Refused, true), (Stored::Parked, false)]
+        {
+            let table = Table::new();
+            let entry = row(&table, 0, 999, 0);
+            entry.write(|row| (row.end(Some(Trailers::default()), now()), row.stored = stored));
             table.leave(&entry, 1, RESUME_TIME);
-            entry
-        };
-        let rows = Vec::from_iter((0..100).map(deliver));
-        table.rooms[1].limit.store(40 * rows[0].look(Row::memory), Relaxed);
-        (1..20).for_each(|step| table.expire(now() + step * RESUME_TIME));
-        let kept =
-            |first: usize| rows[first..].iter().step_by(2).filter(|it| !it.look(Row::is_closed));
-        assert_eq!([0, 1].map(|first| kept(first).count()), [20, 0]);
-        table.expire(now() + STALL_TIME);
-        assert_eq!(table.rooms[1].doubted.load(Relaxed), 0);
-    }
-
-    #[test]
-    fn a_row_that_waits_for_a_disk_stays_however_full_the_memory_is() {
-        let table = Table::new();
-        let entry = row(&table, 0, 999, 0);
-        entry.write(|row| row.end(Some(Trailers::default()), now()));
-        table.leave(&entry, 1, RESUME_TIME);
-        table.fit(0, usize::MAX);
-        table.expire(now() + 2 * RESUME_TIME);
-        assert!(!entry.look(Row::is_closed));
+            table.fit(0, usize::MAX);
+            (1..20).for_each(|step| table.expire(now() + step * RESUME_TIME));
+            assert_eq!(!entry.look(Row::is_closed), stays);
+            table.expire(now() + STALL_TIME);
+            assert!(entry.look(Row::is_closed));
+        }
     }
 
     /// It returns no waybills. Here no disk takes the answer either.
@@ -893,7 +877,7 @@ mod tests {
         let (rows, before) = ([0, 1, 2].map(|number| row(&table, number, 999, 0)), now());
         rows.iter().for_each(|it| it.write(|row| row.end(Some(Trailers::default()), now())));
         rows.iter().for_each(|it| {
-            it.write(|row| (row.hear(1, Word::Left), row.stored = Stored::Refused).0)
+            it.write(|row| (row.hear(1, Word::Left), row.stored = Stored::Parked).0)
         });
         table.fit(0, usize::MAX);
         rows[..2].iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
