@@ -1,10 +1,11 @@
 //! The names of orders to allow, by which a repeat on any device is known for one (L9).
 //!
 //! The common pages keep each among their references, which every release copies. Its key is a tag, a hash of the name
-//! and the allowance's number, and its ticket is no payout's, but counts the orders.
+//! and the allowance's number, and its ticket is no payout's, but counts the orders. The ticket's epoch is [`MAKER`] if the
+//! order made the allowance. Release 0.5.0 ignores that, and writes 0 for every order.
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::Money;
+use quietmeter_protocol::{Epoch, Money};
 
 use super::granting::{Grant, Ground};
 use super::{AllowanceId, NotAllowed};
@@ -14,6 +15,7 @@ use crate::purses::pages::{Listing, Reference};
 /// The names that the pages keep, each for a lifetime at most.
 const NAMES: usize = 64;
 const TAG: [u8; 4] = *b"ordr";
+const MAKER: Epoch = 1;
 
 /// A hash of what an order is called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,22 +37,32 @@ impl OrderName {
     }
 }
 
+/// Whether a grant of `amount` is all that this allowance was ever given, and so is the one that made it.
+fn is_only_grant(listing: &Listing, number: AllowanceId, amount: Money) -> bool {
+    listing.allowances.open.get(&number).is_some_and(|it| it.allowed == amount.nanos())
+}
+
 impl Purses {
     /// How the order with this grant's name has ended, if a page has bound one.
     pub(super) fn named_like(&self, grant: &Grant) -> Option<Result<AllowanceId, NotAllowed>> {
         let Ground::Ordered { to, name: Some(name), .. } = grant.ground else { return None };
-        let references = &self.common.listing.references;
-        let kept = references.range(name.key(0)..=name.key(AllowanceId::MAX)).map(|(key, it)| {
-            (AllowanceId::from_be_bytes(*key.last_chunk().expect("it is longer")), it.amount)
+        let listing = &self.common.listing;
+        let kept = listing.references.range(name.key(0)..=name.key(AllowanceId::MAX));
+        let kept = kept.map(|(key, it)| {
+            let number = AllowanceId::from_be_bytes(*key.last_chunk().expect("it is longer"));
+            (number, it.amount, it.payout.opened() == MAKER)
         });
         let untold =
             self.untold().filter(|it| OrderName::of(&OrderName::text_for(it.1.payout)) == name);
-        let (number, amount) = kept.chain(untold.map(|it| (it.0, it.1.amount))).next()?;
-        let is_it = amount.nanos() == grant.amount && to.is_none_or(|it| it == number);
+        let (number, amount, is_marked) =
+            kept.chain(untold.map(|it| (it.0, it.1.amount, false))).next()?;
+        // Taking a top-up for the order that made its allowance would hand out a file that is worth more.
+        let made_it = is_marked || is_only_grant(listing, number, amount);
+        let is_it = amount.nanos() == grant.amount && to == (!made_it).then_some(number);
         Some(if is_it { Ok(number) } else { Err(NotAllowed::NameTaken(amount, number)) })
     }
 
-    /// The key of the allowance into which the order of this name has put `amount`.
+    /// The key of the allowance that the order of this name has made with `amount`.
     pub fn key_ordered_as(&self, name: OrderName, amount: Money) -> Option<u64> {
         let grant =
             Grant::new(Ground::Ordered { since: 0, to: None, name: Some(name) }, amount.nanos());
@@ -68,8 +80,9 @@ impl Purses {
         let names = listing.references.iter().filter(|it| it.0.starts_with(&TAG));
         let mut names = Vec::from_iter(names.map(|(key, it)| (it.payout.lane(), *key)));
         names.sort();
+        let kind = if is_only_grant(listing, number, amount) { MAKER } else { 0 };
         let (payout, closed_in) =
-            (TicketId::first(0, names.last().map_or(0, |it| it.0 + 1)), Some(self.scene.epoch));
+            (TicketId::first(kind, names.last().map_or(0, |it| it.0 + 1)), Some(self.scene.epoch));
         names.iter().rev().skip(NAMES - 1).for_each(|it| _ = listing.references.remove(&it.1));
         listing.references.insert(name.key(number), Reference { payout, amount, closed_in });
     }

@@ -294,6 +294,25 @@ fn an_order_is_known_on_any_device_by_the_name_that_it_was_given_or_told() {
 }
 
 #[test]
+fn the_name_of_a_top_up_never_passes_for_that_of_a_new_allowance_nor_the_reverse() {
+    let (mut world, _) = allowed(5 * DOLLAR, 0, None);
+    world.start(1, Records::new(), None, (true, false));
+    let mut order = |at: usize, name, to| {
+        let order = world.order_of(2 * DOLLAR, to);
+        world.devices[at].purses.repeat(Some(OrderName::of(name)), None);
+        assert!(world.reach(at, order));
+        world.devices[at].purses.take_outcome().unwrap()
+    };
+    let taken = |number| Err(NotAllowed::NameTaken(note::money(2 * DOLLAR), number));
+    assert_eq!([order(0, "top-up", Some(1)), order(0, "new", None)], [Ok(1), Ok(2)]);
+    assert_eq!([order(1, "top-up", None), order(1, "new", Some(2))], [taken(1), taken(2)]);
+    // Now the allowance has more than its first order gave it.
+    assert_eq!(order(0, "more", Some(2)), Ok(2));
+    assert_eq!([order(1, "more", None), order(1, "new", Some(2))], [taken(2), taken(2)]);
+    assert_eq!([order(1, "more", Some(2)), order(1, "new", None)], [Ok(2), Ok(2)]);
+}
+
+#[test]
 fn two_devices_that_make_one_named_order_at_once_grant_once() {
     let grants_once = |seed: u64| {
         let (mut world, _) = allowed(5 * DOLLAR, 0, None);
