@@ -3,8 +3,8 @@
 use std::io::{self, IsTerminal, Read};
 
 use anyhow::{Context, bail, ensure};
-use http::header::CONTENT_TYPE;
-use http::{HeaderMap, HeaderName, HeaderValue, Method};
+use http::header::{CONTENT_TYPE, LOCATION};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use quietmeter_meter::form::Part;
 use quietmeter_wallet::{Bytes, Options, Request, Wallet, limits};
 use quietmeter_wallet_core::request::{JSON, form};
@@ -38,7 +38,7 @@ pub(super) struct CallArgs {
     /// A field of a multipart form, in place of --data. NAME=@FILE uploads a file. May be repeated
     #[arg(long, short = 'F', value_name = "NAME=VALUE", conflicts_with = "data")]
     form: Vec<String>,
-    /// Print the answer's status and headers on stderr
+    /// Print the status and headers on stderr, also of an answer whose body is all that matters
     #[arg(long, short = 'i')]
     show_headers: bool,
 }
@@ -116,6 +116,18 @@ impl RequestArgs {
     }
 }
 
+/// Whether what was paid for may be at an address that only a header gives, as with a job's result.
+fn may_point_elsewhere(status: StatusCode, headers: &HeaderMap) -> bool {
+    matches!(status.as_u16(), 201 | 202 | 300..400) || headers.contains_key(LOCATION)
+}
+
+fn show_head(status: StatusCode, headers: &HeaderMap) {
+    say(&format!("status {status}"));
+    for (name, value) in headers {
+        say(&format!("{name}: {}", value.as_bytes().escape_ascii()));
+    }
+}
+
 impl CallArgs {
     /// Unless a provider is `chosen`, the request goes where a proxy would send it.
     pub async fn run(
@@ -144,19 +156,18 @@ impl CallArgs {
     async fn make(wallet: &Wallet, request: &Request, shows_headers: bool) -> anyhow::Result<()> {
         let answer = wallet.call(request).await;
         let mut answer = answer.map_err(|cause| explained(wallet, cause))?;
+        let shows_headers = shows_headers || may_point_elsewhere(answer.status, &answer.headers);
         if shows_headers {
-            say(&format!("status {}", answer.status));
-            for (name, value) in &answer.headers {
-                say(&format!("{name}: {}", value.as_bytes().escape_ascii()));
-            }
+            show_head(answer.status, &answer.headers);
         }
-        let (status, mut ends_line) = (answer.status, true);
+        let (status, mut ends_line, mut is_empty) = (answer.status, true, true);
         let printed = async {
             let mut stdout = tokio::io::stdout();
             while let Some(chunk) = answer.chunk().await? {
                 let written = async { stdout.write_all(&chunk).await.and(stdout.flush().await) };
                 written.await.context("cannot write to stdout")?;
                 ends_line = chunk.ends_with(b"\n");
+                is_empty &= chunk.is_empty();
             }
             anyhow::Ok(())
         };
@@ -164,6 +175,10 @@ impl CallArgs {
         if !ends_line && io::stdout().is_terminal() {
             print("")?;
         }
+        if is_empty && !shows_headers {
+            show_head(status, &answer.headers);
+        }
+        let is_sent_on = status.is_redirection() && answer.headers.contains_key(LOCATION);
         if !answer.is_free() {
             match answer.receipt().await {
                 Ok(receipt) => {
@@ -174,6 +189,11 @@ impl CallArgs {
         }
         printed?;
         upkeep(wallet).await;
+        if is_sent_on {
+            bail!(
+                "the answer has status {status}. Call its `location`, printed above, since a repeat of this request would run again"
+            );
+        }
         if !status.is_success() {
             bail!("the answer, printed above, has status {status}");
         }
