@@ -63,6 +63,7 @@ half of them streaming. The proxy and a one-shot `call` on the same directory we
 A first call, with 3,000 deposits before its code and 10,000 after, fetched 415 kB of tiles. Searching every leaf for a
 backup's later deposits all the time would mean downloading the whole tree. So a wallet does that while it is cheap (1,024
 leaves), and otherwise only when it has a reason to think that another copy exists.
+That [lost a deposit](bugs/renew-lets-other-devices-deposit-expire.md), so every wallet now reads the rest too, a few times in a lifetime.
 
 ## Each command, small and large
 

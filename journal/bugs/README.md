@@ -54,6 +54,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A request that Node.js shed unrun cost the base fee](shed-request-costs-base-fee.md)
 - [Waiting replies outgrew a gateway's memory](waiting-replies-outgrow-gateways-memory.md)
 - [A model's stream was cut when its app paused](paused-models-stream-is-not-read-ahead.md)
+- [`wallet call` threw a paid redirect away](call-throws-paid-redirect-away.md)
 - [Setting the date ahead reset the package's daily cap](date-resets-packages-cap.md)
 - [A delivered call left its answer to the next equal call](delivered-call-leaves-its-answer-to-the-next.md)
 - [Several devices could fund more deposits than a page holds](devices-fund-more-than-a-page-holds.md)
@@ -74,6 +75,9 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The web wallet lost paid answers, and told its user wrong things](page-loses-answers-and-says-wrong-things.md)
 - [A paid `GET` was not collected after ten minutes](paid-download-is-not-collected-after-ten-minutes.md)
 - [A charged call was told that its refund was safe](parked-answer-is-called-refunded.md)
+- [The name of a top-up handed out an older allowance](order-of-a-top-up-hands-out-the-whole-allowance.md)
+- [A stock client paid again and again for a code that was owed](owed-code-is-paid-again.md)
+- [A second device's deposit expired beside a wallet that kept renewing](renew-lets-other-devices-deposit-expire.md)
 - [A repaid debt was listed again after a restore](repaid-debt-is-listed-again.md)
 - [A repeat paid again while the gateway with its answer was away](repeat-pays-again-while-parked-answer-is-away.md)
 - [Vain collecting used up the minute in which a repeat is refused](repeat-within-a-minute-is-not-refused-after-outage.md)

@@ -169,6 +169,15 @@ impl Deposits {
         self.searched.frontier.size() == self.tracker.frontier().size()
     }
 
+    /// Whether leaves that have not been are missing from the backlog, and the first of them is at least `age` epochs old.
+    pub fn has_passed_over(&self, age: Epoch) -> bool {
+        let is_planned = self.unread.as_ref() == Some(&self.searched)
+            && self.searched.epoch <= self.others_codes_until;
+        !self.has_searched_all()
+            && !is_planned
+            && self.epoch().saturating_sub(self.searched.epoch) >= age
+    }
+
     /// Makes a backlog of the leaves that have not been, so that reading them holds up no call.
     pub fn reopen_search(&mut self) {
         self.unread = Some(self.searched.clone());
@@ -185,7 +194,7 @@ impl Deposits {
     }
 
     /// For a wallet that is on other devices too. One of them may hand out a code at any time and then be lost,
-    /// so every leaf is searched from now on.
+    /// so every leaf is searched from now on, as soon as it is seen.
     pub fn share(&mut self) {
         self.reopen_search();
         self.others_codes_until = Epoch::MAX;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quietmeter::local::Shape;
 use quietmeter_deploy::Credit;
+use quietmeter_wallet::limits::ROUTINE_LEAVES;
 
 use super::crossing::rotate_now;
 use super::stand_in::{Act, StandIn, spend_in};
@@ -133,4 +134,24 @@ async fn upkeep_with_notes_proves_again_what_came_too_late() -> Result<()> {
     wallet.upkeep().await?;
     assert_eq!(fees_paid(&wallet).await?, PAGE);
     assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn upkeep_finds_among_many_deposits_that_of_a_device_which_has_only_paid_in() -> Result<()> {
+    let credit = Credit { epoch: Duration::from_secs(2), lifetime: 12, ..Credit::default() };
+    let testbed = common::start_stepped(Shape { credit, ..Shape::default() }).await?;
+    let laptop = wallet_via(&testbed, "laptop", &[&testbed.gateways()[0]]).await?;
+    pay(&laptop, "hello").await?;
+    let setup = Setup::direct(testbed.gateways());
+    let phone = Wallet::recover(&testbed.scratch("phone"), &laptop.words()?, setup).await?;
+    testbed.lanes(ROUTINE_LEAVES as usize + 1).await?;
+    until_gateways_are_current(&testbed).await?;
+    laptop.balance().await?;
+    fund(&testbed, &phone, "50").await?;
+
+    common::step_to(&testbed, testbed.head().await?.epoch + 4).await?;
+    Cli(testbed.scratch("laptop")).call("hello").await?;
+    let deposits = laptop.history().await?.into_iter().filter(|it| it.amount == 50 * DOLLAR);
+    assert_eq!(deposits.count(), 1);
+    Ok(())
 }

@@ -332,7 +332,8 @@ impl Ledger {
         Ok(self.refresh(Duration::ZERO).await? + self.read_backlog().await?)
     }
 
-    /// Has all leaves searched from now on, if some were passed over and the purses show another device.
+    /// Has the leaves that were passed over searched for other devices' codes. If the purses show such a device, that is
+    /// done from now on. One that has only paid in leaves no sign, so otherwise it is done in each eighth of a lifetime (F7).
     pub async fn notice_other_devices(&self) -> Result<()> {
         let state = self.home.state.snapshot().await?;
         let has_no_codes = self.home.identity.holding.is_some();
@@ -340,9 +341,22 @@ impl Ledger {
             return Ok(());
         }
         match goals::totals(&self.home, &state)?.elsewhere {
-            0 => Ok(()),
+            0 => self.reopen_search((self.home.identity.deployment.lifetime() / 8).max(1)).await,
             _ => self.share().await,
         }
+    }
+
+    /// Makes a backlog of the leaves that were passed over, if the first is at least `age` epochs old.
+    async fn reopen_search(&self, age: Epoch) -> Result<()> {
+        let has_codes = self.home.identity.holding.is_none();
+        if !has_codes || !self.home.state.snapshot().await?.deposits.has_passed_over(age) {
+            return Ok(());
+        }
+        let reopen = |state: &mut State| {
+            state.deposits.reopen_search();
+            Ok(())
+        };
+        self.home.state.change(reopen).await
     }
 
     async fn share(&self) -> Result<()> {
