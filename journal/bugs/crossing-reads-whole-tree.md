@@ -13,4 +13,4 @@ Searching only after a look-up of the wallet's own lanes has shown a copy is not
 
 **Test.** `a_crossing_reads_the_deposits_of_others_only_once_it_meets_another_copy`, which fails if every crossing searches, and also if meeting a copy starts no search.
 
-**Cost.** Most wallets of a large deployment pay three more base fees for each gate that they use, and look up each of their gates. A deposit that another copy made and never touched is no longer found by a crossing.
+**Cost.** Most wallets of a large deployment pay three more base fees for each gate that they use, and look up each of their gates. A deposit that another copy made and never touched is no longer found by a crossing, but [by a later search](renew-lets-other-devices-deposit-expire.md).

@@ -88,7 +88,7 @@ pub struct Deposits {
 }
 
 /// One pass over the leaves.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Pass {
     /// Where the leaves to read begin.
     pub from: Mark,
@@ -400,6 +400,11 @@ impl Pass {
         let has_codes = !self.offered.is_empty() || !self.windows.is_empty();
         let leaves = head.size.saturating_sub(self.from.frontier.size());
         self.rescan.is_none() && has_codes && leaves > limits::ROUTINE_LEAVES
+    }
+
+    /// Whether it looks for the same codes as `other`, wherever that begins.
+    pub fn seeks_the_same_as(&self, other: &Self) -> bool {
+        (&self.offered, &self.windows) == (&other.offered, &other.windows)
     }
 
     /// The pass that reads nothing, and so leaves this one's leaves for later.

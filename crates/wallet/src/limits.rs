@@ -62,6 +62,8 @@ pub const PRICE_VOTERS: usize = 5;
 
 /// Epochs whose codes are kept worked out.
 pub const CACHED_EPOCHS: usize = 64;
+/// A search for deposits saves how far it has come after so many leaves, which are 650 kB.
+pub const PORTION_LEAVES: u64 = 1 << 14;
 /// Tiles fetched side by side.
 pub const TILE_FETCHES: usize = 8;
 

@@ -645,19 +645,22 @@ impl Wallet {
     pub async fn upkeep(&self) -> Result<usize> {
         self.up_to_date().await?;
         self.ledger.notice_other_devices().await?;
-        if self.may_overlook_a_deposit(&*self.home.state.snapshot().await?) {
-            self.ledger.read_backlog().await?;
-        }
-        // The purses' credit must not expire for an import that keeps failing.
+        // The purses' credit must not expire for a search or an import that keeps failing.
+        let searched = match self.may_overlook_a_deposit(&*self.home.state.snapshot().await?) {
+            true => self.ledger.read_backlog().await,
+            false => Ok(0),
+        };
         let imported = import::import(self).await;
         let of_purses = goals::pursue(self, Goal::Upkeep).await;
+        searched?;
         Ok(imported?.base_fees + of_purses?.base_fees)
     }
 
     /// Does the upkeep, and gives all the credit a whole lifetime from now under the current refund key.
     /// It fails unless that is done. Returns the number of base fees paid, which is about one a lane.
     pub async fn renew(&self) -> Result<usize> {
-        self.ledger.find_deposits().await?;
+        self.ledger.refresh(Duration::ZERO).await?;
+        let searched = self.ledger.read_all_leaves().await;
         let state = self.caught_up().await?.0;
         state.check_pays_by_notes()?;
         let imported = import::import_all(self).await;
@@ -665,6 +668,7 @@ impl Wallet {
         let fees = imported.as_ref().map_or(0, |it| it.base_fees);
         self.check_none_is_left(imported?).await?;
         let fees = fees + of_purses?.base_fees;
+        searched?;
         let purses = goals::totals(&self.home, &*self.home.state.snapshot().await?)?;
         match purses.reclaim {
             Some((from, _)) if from <= state.deposits.epoch() => {
@@ -677,7 +681,8 @@ impl Wallet {
     /// Brings the money of all purses together, also that of other copies of the wallet, so that the balance is
     /// exact. Returns the number of base fees paid. The provider can link the last calls of those copies.
     pub async fn gather(&self) -> Result<usize> {
-        self.ledger.find_deposits().await?;
+        self.ledger.refresh(Duration::ZERO).await?;
+        self.ledger.read_all_leaves().await?;
         let fees = self.upkeep().await? + goals::pursue(self, Goal::Gather).await?.base_fees;
         goals::check(self).await.map(|_| fees)
     }
@@ -716,7 +721,7 @@ impl Wallet {
 
     /// A deposit that nobody looks for is not renewed, so the search cannot be put off for good.
     fn may_overlook_a_deposit(&self, state: &State) -> bool {
-        state.deposits.backlog_age() >= Some(self.home.identity.deployment.lifetime() / 4)
+        state.deposits.backlog_age() >= Some(self.ledger.search_period())
     }
 
     /// Every deposit, charge and fee, oldest first.

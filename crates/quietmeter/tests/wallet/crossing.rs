@@ -327,7 +327,7 @@ async fn a_crossing_reads_the_deposits_of_others_only_once_it_meets_another_copy
 
     rotate_now(&testbed).await?;
     stand_in.take();
-    original.renew().await?;
+    original.upkeep().await?;
     let tiles =
         stand_in.take().into_iter().filter(|it| it.request.uri().path().starts_with(TILES_PATH));
     assert!(tiles.map(|seen| seen.reply_bytes).sum::<usize>() < 20 * others);
@@ -338,7 +338,7 @@ async fn a_crossing_reads_the_deposits_of_others_only_once_it_meets_another_copy
     other.renew().await?;
     rotate_now(&testbed).await?;
     other.renew().await?;
-    original.renew().await?;
+    original.upkeep().await?;
     assert!(original.balance().await?.balance > 3 * DOLLAR - DOLLAR / 100);
     Ok(())
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use quietmeter::local::Shape;
 use quietmeter_deploy::Credit;
-use quietmeter_wallet::limits::ROUTINE_LEAVES;
+use quietmeter_protocol::api::TILES_PATH;
+use quietmeter_wallet::limits::{PORTION_LEAVES, ROUTINE_LEAVES};
 
 use super::crossing::rotate_now;
 use super::stand_in::{Act, StandIn, spend_in};
@@ -137,7 +138,7 @@ async fn upkeep_with_notes_proves_again_what_came_too_late() -> Result<()> {
 }
 
 #[tokio::test]
-async fn upkeep_finds_among_many_deposits_that_of_a_device_which_has_only_paid_in() -> Result<()> {
+async fn a_call_finds_among_many_deposits_that_of_a_device_which_has_only_paid_in() -> Result<()> {
     let credit = Credit { epoch: Duration::from_secs(2), lifetime: 12, ..Credit::default() };
     let testbed = common::start_stepped(Shape { credit, ..Shape::default() }).await?;
     let laptop = wallet_via(&testbed, "laptop", &[&testbed.gateways()[0]]).await?;
@@ -150,8 +151,56 @@ async fn upkeep_finds_among_many_deposits_that_of_a_device_which_has_only_paid_i
     fund(&testbed, &phone, "50").await?;
 
     common::step_to(&testbed, testbed.head().await?.epoch + 4).await?;
-    Cli(testbed.scratch("laptop")).call("hello").await?;
+    // A program that ends with its call, and does no upkeep after it.
+    let laptop = Wallet::open(&testbed.scratch("laptop"))?;
+    pay(&laptop, "hello again").await?;
     let deposits = laptop.history().await?.into_iter().filter(|it| it.amount == 50 * DOLLAR);
     assert_eq!(deposits.count(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_search_that_is_cut_off_keeps_what_it_found_and_goes_on_from_there() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let (early, late) = (wallet.deposit_code().await?, wallet.deposit_code().await?);
+    testbed.operator.deposit(early, "7".parse()?).await?;
+    testbed.lanes(PORTION_LEAVES as usize + 2000).await?;
+    testbed.operator.deposit(late, "9".parse()?).await?;
+    until_gateways_are_current(&testbed).await?;
+    let has = async |dollars| {
+        anyhow::Ok(wallet.history().await?.iter().any(|it| it.amount == dollars * DOLLAR))
+    };
+
+    let in_the_second = format!("{TILES_PATH}0/{}", PORTION_LEAVES / 256 + 3);
+    stand_in.rule(move |request| match request.uri().path() == in_the_second {
+        true => Act::Reply(404, Bytes::new()),
+        false => Act::Pass,
+    });
+    _ = wallet.balance().await;
+    assert_eq!([has(7).await?, has(9).await?], [true, false]);
+
+    stand_in.rule(|_| Act::Pass);
+    stand_in.take();
+    Wallet::open(&testbed.scratch("w"))?.balance().await?;
+    let in_the_first = format!("{TILES_PATH}0/9");
+    assert!(
+        has(9).await? && stand_in.take().iter().all(|it| it.request.uri().path() != in_the_first)
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn renew_takes_in_even_the_newest_deposit_of_another_device() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let laptop = wallet_via(&testbed, "laptop", &[&testbed.gateways()[0]]).await?;
+    let setup = Setup::direct(testbed.gateways());
+    let phone = Wallet::recover(&testbed.scratch("phone"), &laptop.words()?, setup).await?;
+    testbed.lanes(ROUTINE_LEAVES as usize + 1).await?;
+    fund(&testbed, &phone, "50").await?;
+    until_gateways_are_current(&testbed).await?;
+    laptop.renew().await?;
+    assert!(laptop.history().await?.iter().any(|it| it.amount == 50 * DOLLAR));
     Ok(())
 }

@@ -45,6 +45,10 @@ impl Codes {
         self.0.binary_search_by_key(&commitment, |entry| entry.0).ok().map(|at| self.0[at].1)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn commitments(&self) -> Vec<Commitment> {
         self.0.iter().map(|entry| entry.0).collect()
     }

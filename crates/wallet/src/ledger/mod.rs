@@ -332,6 +332,17 @@ impl Ledger {
         Ok(self.refresh(Duration::ZERO).await? + self.read_backlog().await?)
     }
 
+    /// Reads the backlog, and whatever was never searched for other devices' codes, however many leaves that is.
+    pub async fn read_all_leaves(&self) -> Result<usize> {
+        self.reopen_search(0).await?;
+        self.read_backlog().await
+    }
+
+    /// The epochs after which upkeep reads the leaves that were passed over. After twice as many, a call waits for that.
+    pub fn search_period(&self) -> Epoch {
+        (self.home.identity.deployment.lifetime() / 8).max(1)
+    }
+
     /// Has the leaves that were passed over searched for other devices' codes. If the purses show such a device, that is
     /// done from now on. One that has only paid in leaves no sign, so otherwise it is done in each eighth of a lifetime (F7).
     pub async fn notice_other_devices(&self) -> Result<()> {
@@ -341,7 +352,7 @@ impl Ledger {
             return Ok(());
         }
         match goals::totals(&self.home, &state)?.elsewhere {
-            0 => self.reopen_search((self.home.identity.deployment.lifetime() / 8).max(1)).await,
+            0 => self.reopen_search(self.search_period()).await,
             _ => self.share().await,
         }
     }
@@ -378,32 +389,97 @@ impl Ledger {
         self.home.state.snapshot().await
     }
 
-    /// Reads the leaves that were passed over, as far as the head that is known now. It holds up no
-    /// call. Returns the number of deposits found.
+    /// Reads the backlog if a deposit in it could otherwise expire, and returns whether it has. For a program that may end
+    /// with its call.
+    pub async fn read_overdue_backlog(&self) -> Result<bool> {
+        self.notice_other_devices().await?;
+        let age = self.home.state.snapshot().await?.deposits.backlog_age();
+        let is_overdue = age >= Some(2 * self.search_period());
+        if is_overdue {
+            self.read_backlog().await?;
+        }
+        Ok(is_overdue)
+    }
+
+    /// Reads the leaves that were passed over, as far as the head that is known now. It holds up no call, and
+    /// saves as it goes, so that the next run goes on from there. Returns the number of deposits found.
     pub async fn read_backlog(&self) -> Result<usize> {
         let _turn = self.reading_backlog.lock().await;
         self.notice_other_devices().await?;
-        let state = self.home.state.snapshot().await?;
-        let before = &state.deposits;
-        let (Some(head), Some(_), false) = (before.head, &before.unread, before.needs_rescan())
-        else {
-            return Ok(0);
+        let (mut found, mut sought) = (0, None::<Arc<(Pass, Codes)>>);
+        loop {
+            let state = self.home.state.snapshot().await?;
+            let before = &state.deposits;
+            let (Some(head), Some(_), false) = (before.head, &before.unread, before.needs_rescan())
+            else {
+                return Ok(found);
+            };
+            let Identity { deployment, created, .. } = &*self.home.identity;
+            let pass = before.pass(&head, deployment, created.epoch);
+            let codes = match sought.filter(|it| it.0.seeks_the_same_as(&pass)) {
+                Some(earlier) => earlier,
+                None => {
+                    let (codes, pass) =
+                        Codes::of(&self.home, pass.clone(), before, state.notes_since).await;
+                    Arc::new((pass, codes))
+                }
+            };
+            let end =
+                (pass.from.frontier.size() / limits::PORTION_LEAVES + 1) * limits::PORTION_LEAVES;
+            let end = (end < head.size && !codes.1.is_empty()).then_some(end);
+            found += self.read_portion(before, (head, end), pass, codes.clone()).await?;
+            if end.is_none() {
+                return Ok(found);
+            }
+            sought = Some(codes);
+        }
+    }
+
+    /// Makes `pass` as far as leaf number `end`, or else to `head`.
+    async fn read_portion(
+        &self,
+        before: &Deposits,
+        (head, end): (Head, Option<u64>),
+        pass: Pass,
+        codes: Arc<(Pass, Codes)>,
+    ) -> Result<usize> {
+        let goal = match end {
+            // No head says when the leaf after it came, so the rest of the backlog counts as no younger.
+            Some(size) => {
+                let root = self.tree_within(&head, size).await?.root();
+                Head { size, root, epoch: pass.from.epoch, ..head }
+            }
+            None => head,
         };
-        let pass =
-            before.pass(&head, &self.home.identity.deployment, self.home.identity.created.epoch);
-        let (codes, pass) = Codes::of(&self.home, pass, before, state.notes_since).await;
         let earlier = Tracker::starting_at(pass.from.frontier.clone());
-        let read = self.update(&earlier, &head, &codes.commitments()).await?;
-        let (reached, work) = (mark(&head, &read), Arc::new((pass, codes)));
+        let read = self.update_part(&earlier, &goal, &codes.1.commitments(), head.size).await?;
+        let reached = mark(&goal, &read);
         let (unread, identity) = (before.unread.clone(), self.home.identity.clone());
         let credit = move |state: &mut State, read| {
             if state.deposits.unread != unread {
                 return Ok(0);
             }
             absorb(&mut state.deposits.tracker, read)?;
-            Ok(take_in(&identity, state, &work.0, reached.clone(), &work.1))
+            Ok(take_in(&identity, state, &pass, reached.clone(), &codes.1))
         };
         self.join(read, credit).await
+    }
+
+    /// The edge that the tree of `head` had at an earlier `size`.
+    async fn tree_within(&self, head: &Head, size: u64) -> Result<Frontier> {
+        let read = |shelf| async move {
+            let tiles = heads::Shelf::tiles(&shelf, Frontier::tiles(size)).await?;
+            let tree = Frontier::from_tiles(size, &tiles)?;
+            let mut update = Tracker::starting_at(tree.clone()).update(head.size, head.root, [])?;
+            loop {
+                let tiles = heads::Shelf::tiles(&shelf, update.tiles()).await?;
+                match blocking(move || update.step(&tiles)).await? {
+                    Progress::Done(_) => return Ok(tree),
+                    Progress::More(more) => update = more,
+                }
+            }
+        };
+        heads::read_tree(&self.home.gateways, head, read).await
     }
 
     /// Scans for the deposits whose paths an earlier release let go. Asking for a path would name it.
@@ -457,6 +533,17 @@ impl Ledger {
         head: &Head,
         awaited: &[Commitment],
     ) -> Result<Tracker> {
+        self.update_part(tracker, head, awaited, head.size).await
+    }
+
+    /// The same within a search that goes on to leaf number `end`.
+    async fn update_part(
+        &self,
+        tracker: &Tracker,
+        head: &Head,
+        awaited: &[Commitment],
+        end: u64,
+    ) -> Result<Tracker> {
         // A tile is only known to be bad at the end, so all of them come from one gateway.
         let read = |shelf| async move {
             let mut update = tracker.update(head.size, head.root, awaited.iter().copied())?;
@@ -466,7 +553,7 @@ impl Ledger {
                     Progress::Done(tracker) => return Ok(tracker),
                     Progress::More(more) => update = more,
                 }
-                let left = head.size - update.position();
+                let left = end - update.position();
                 self.home.options.say(format_args!("searching for deposits: {left} to go"));
             }
         };

@@ -110,16 +110,31 @@ impl Device {
         }
     }
 
-    /// Does the upkeep before a call, if some credit is past half of its lifetime. What runs beside a call is cut
-    /// off when a short program ends.
+    /// Does the upkeep before a call, if some credit is past half of its lifetime, or may be in a deposit that has long
+    /// gone unseen. What runs beside a call is cut off when a short program ends.
     pub async fn rescue(&self) {
-        let is_due = self.peek(|Inner { purses, scene, rescued_in, stays, .. }| {
-            let is_ageing = |last: Epoch| last.saturating_sub(scene.epoch) <= scene.lifetime / 2;
+        let is_the_epochs_first = self.peek(|Inner { scene, rescued_in, .. }| {
             rescued_in.replace(scene.epoch) != Some(scene.epoch)
-                && !*stays
-                && purses.totals().last_epoch.is_some_and(is_ageing)
         });
-        self.do_upkeep_if(is_due).await;
+        if !is_the_epochs_first {
+            return;
+        }
+        let search = async {
+            let was_overdue = Box::pin(self.wallet.ledger.read_overdue_backlog()).await?;
+            if was_overdue {
+                Device::up_to_date(&self.wallet).await?;
+            }
+            Result::<_>::Ok(was_overdue)
+        };
+        let has_searched = search.await.unwrap_or_else(|cause| {
+            self.wallet.home.options.say(format_args!("deposits were not searched for: {cause}"));
+            false
+        });
+        let is_ageing = self.peek(|Inner { purses, scene, stays, .. }| {
+            let is_ageing = |last: Epoch| last.saturating_sub(scene.epoch) <= scene.lifetime / 2;
+            !*stays && purses.totals().last_epoch.is_some_and(is_ageing)
+        });
+        self.do_upkeep_if(has_searched || is_ageing).await;
     }
 
     /// Call before a command moves money that no call pays from.
