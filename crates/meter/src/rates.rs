@@ -1,5 +1,7 @@
 //! What a model's tokens cost.
 
+use std::ops::RangeInclusive;
+
 use quietmeter_protocol::Money;
 
 use crate::{Usage, limits};
@@ -75,6 +77,22 @@ impl Schedule {
     /// The rates of a whole call whose prompt has this many tokens.
     pub fn at(&self, tokens: u64) -> Rates {
         self.up_to(tokens).last().unwrap_or(self.usual)
+    }
+
+    /// The lengths of prompt, up to `tokens`, that each have their own rates.
+    pub fn ranges(&self, tokens: u64) -> impl Iterator<Item = RangeInclusive<u64>> {
+        let ends = self.long.into_iter().flatten().map(|tier| u64::from(tier.0));
+        let ends = ends.filter(move |end| *end < tokens).chain([tokens]);
+        ends.scan(0, |start, end| Some(std::mem::replace(start, end.saturating_add(1))..=end))
+    }
+
+    /// The lowest rate of each kind that a prompt of one of these `lengths` could meet.
+    pub fn lowest(&self, lengths: RangeInclusive<u64>) -> Rates {
+        let ends = self.ranges(*lengths.end()).map(|it| *it.end());
+        let met = ends.filter(|end| lengths.contains(end)).map(|end| self.at(end));
+        met.fold(self.at(*lengths.start()), |one, other| {
+            Rates(std::array::from_fn(|kind| one.0[kind].min(other.0[kind])))
+        })
     }
 
     /// The highest rate of each kind that a prompt of up to `tokens` could meet.

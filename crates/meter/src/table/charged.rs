@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use quietmeter_protocol::Money;
 
-use super::{ANY, PriceTable, Route, UnreportedStream, path_of};
+use super::{ANY, PriceTable, Route, Unreported, UnreportedStream, path_of};
 use crate::dialect::mcp;
 use crate::json::Object;
 use crate::rates::NAMES;
 use crate::settings::Settings;
-use crate::units::Units;
+use crate::units::{UnitTerms, Units};
 use crate::{Api, Kind, Quote, Tariff, scan, socket, units};
 
 /// One amount of a price table.
@@ -48,6 +48,9 @@ impl PriceTable {
             if route.unreported_stream == Some(UnreportedStream::Reserve) {
                 lines.extend(most("a stream with no report at most"));
             }
+            if route.unreported_file == Some(UnreportedStream::Reserve) {
+                lines.extend(most("a file with no report at most"));
+            }
             lines.extend((0..route.variants.len()).map(|at| alone(variant_line(route, at))));
             lines.extend(
                 route.methods.keys().filter_map(|it| method_line(route, it, None)).map(alone),
@@ -60,6 +63,11 @@ impl PriceTable {
                 let line = self.model_line(name, rate);
                 (format!("{}, a million tokens of {kind}", line.item), line)
             }));
+            if model.unreported == Unreported::FullPrice {
+                let line = self.model_line(name, model.output);
+                let what = "a million tokens of output that a call with no report has reserved";
+                lines.push((format!("{}, {what}", line.item), line));
+            }
         }
         lines
     }
@@ -68,7 +76,7 @@ impl PriceTable {
         Line { item: "base fee".into(), amount: self.base_fee() }
     }
 
-    fn model_line(&self, name: &str, amount: Money) -> Line {
+    pub(super) fn model_line(&self, name: &str, amount: Money) -> Line {
         let entry = if self.table.models.contains_key(name) { name } else { ANY };
         Line { item: format!("model {entry}"), amount }
     }
@@ -108,22 +116,11 @@ impl PriceTable {
             rates.extend(NAMES.into_iter().enumerate().map(|(at, name)| (name.into(), line(at))));
         }
         if let Some(terms) = quote.tariff.unit_terms() {
-            let unit = route.and_then(|route| unit_line(route, body));
-            let own = self.quote(method, target, body).ok();
-            let own = own.and_then(|own| own.tariff.unit_terms().copied());
-            // An app that asks for more than this table allows has chosen the amount itself.
-            let most = (own.map(|own| own.most))
-                .or(terms.is_fixed.then_some(terms.most))
-                .unwrap_or(Units::whole(route.and_then(|it| it.max_units).unwrap_or_default()));
-            let is_charged = !own.unwrap_or(*terms).is_fixed
-                && route.and_then(|it| it.unreported_stream) == Some(UnreportedStream::Reserve);
-            let times =
-                |units| unit.clone().map(|it| Line { amount: cost_of(units, it.amount), ..it });
-            rates.extend([
-                ("unit_price".into(), unit.clone()),
-                ("max_units".into(), times(most)),
-                ("unreported_stream".into(), times(if is_charged { most } else { Units::ZERO })),
-            ]);
+            let is_charged =
+                route.and_then(|it| it.unreported_stream) == Some(UnreportedStream::Reserve);
+            let names = ["unit_price", "max_units", "unreported_stream"].map(String::from);
+            let lines = self.unit_lines(terms, is_charged, (method, target, body));
+            rates.extend(names.into_iter().zip(lines));
         }
         if quote.kind == Kind::Paid(Api::JsonRpc) {
             rates.extend(rpc_methods(body).keys().map(|(name, tool)| {
@@ -135,6 +132,26 @@ impl PriceTable {
             }));
         }
         rates
+    }
+
+    /// What a unit costs, what all of a call's do, and what a reply with no report does. That is nothing unless it `is_charged`.
+    pub(super) fn unit_lines(
+        &self,
+        quoted: &UnitTerms,
+        is_charged: bool,
+        (method, target, body): (&str, &str, &[u8]),
+    ) -> [Option<Line>; 3] {
+        let route = self.route(method, path_of(target));
+        let unit = route.and_then(|route| unit_line(route, body));
+        let own = self.quote(method, target, body).ok();
+        let own = own.and_then(|own| own.tariff.unit_terms().copied());
+        // An app that asks for more than this table allows has chosen the amount itself.
+        let most = (own.map(|own| own.most))
+            .or(quoted.is_fixed.then_some(quoted.most))
+            .unwrap_or(Units::whole(route.and_then(|it| it.max_units).unwrap_or_default()));
+        let is_charged = is_charged && !own.unwrap_or(*quoted).is_fixed;
+        let times = |units| unit.clone().map(|it| Line { amount: cost_of(units, it.amount), ..it });
+        [unit.clone(), times(most), times(if is_charged { most } else { Units::ZERO })]
     }
 
     fn session_rates(

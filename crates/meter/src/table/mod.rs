@@ -2,6 +2,7 @@
 
 mod charged;
 mod file;
+mod finer;
 mod model;
 mod published;
 mod route;

@@ -1,6 +1,8 @@
 //! The prices that the owner has accepted, and the refusal to pay much more than those.
 
 mod sent_on;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -202,24 +204,29 @@ impl Accepted {
         self.rates_or_gaps(table, request, quote).into_iter().flatten().collect()
     }
 
-    /// The same, in the places that they have in [`PriceTable::rates_for`].
+    /// The same, in the places that they have in [`PriceTable::rates_for`], with the finer ones after those.
     fn rates_or_gaps(
         &self,
         table: &PriceTable,
         request: &Request,
         quote: &Quote,
     ) -> Vec<Option<Rate>> {
+        let (method, body) = (request.method.as_str(), &request.body);
         let rates_in = |table: &PriceTable, target: &str| {
-            table.rates_for(quote, request.method.as_str(), target, &request.body)
+            let finer = table.finer_rates_for(quote, method, target, body);
+            (finer.len(), [table.rates_for(quote, method, target, body), finer].concat())
         };
-        let now = rates_in(table, &request.target);
+        let (finer, now) = rates_in(table, &request.target);
+        // The others already hold a new thing to the dearest of its kind.
+        let dearest = self.tables[0].dearest_for(quote).take(now.len() - finer);
+        let dearest = Vec::from_iter(dearest.chain(std::iter::repeat_n(Money::MAX, finer)));
         let mut accepted = vec![None; now.len()];
         for (place, earlier) in self.tables.iter().enumerate() {
             if now.iter().zip(&accepted).all(|((_, now), was)| now.is_none() || was.is_some()) {
                 break;
             }
             let targets = former_targets(request, earlier, table);
-            let asked = Vec::from_iter(targets.iter().map(|target| rates_in(earlier, target)));
+            let asked = Vec::from_iter(targets.iter().map(|target| rates_in(earlier, target).1));
             let lowest = |at: usize| {
                 let lines = asked.iter().filter_map(|rates| rates[at].1.as_ref());
                 lines.filter(|line| self.covers(place, line)).map(|line| line.amount).min()
@@ -229,8 +236,7 @@ impl Accepted {
             if is_its_first && lowest(BASE_FEE) == Some(Money::ZERO) {
                 accepted[BASE_FEE] = Some(Money::ZERO);
             }
-            for ((at, was), dearest) in
-                accepted.iter_mut().enumerate().zip(self.tables[0].dearest_for(quote))
+            for ((at, was), dearest) in accepted.iter_mut().enumerate().zip(dearest.iter().copied())
             {
                 *was = was.or(lowest(at).map(|it| if place == 0 { it } else { it.min(dearest) }));
             }
@@ -240,7 +246,7 @@ impl Accepted {
                 (format!("the rate `{name}` of {}", request.path()), now?);
             Some(Rate { what, item, now: amount, was, dearest })
         };
-        now.into_iter().zip(accepted).zip(self.tables[0].dearest_for(quote)).map(rate).collect()
+        now.into_iter().zip(accepted).zip(dearest).map(rate).collect()
     }
 
     /// Accepts these items of `table` too, unless there is no room for it.
