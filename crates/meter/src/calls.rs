@@ -149,13 +149,18 @@ struct Answer {
     has_code: bool,
     has_result: bool,
     is_turned_away: bool,
-    /// It is a request or a notification of the server's own.
+    /// Some nodes repeat it in their answers.
     has_method: bool,
+    /// It has parameters, or is in MCP, whose servers make requests with none.
+    may_ask: bool,
 }
 
 impl Answer {
+    /// It is no request or notification of the server's own. A result that is null shows only by its id.
     fn is_one(&self) -> bool {
-        !self.has_method && (self.has_error || self.has_result || self.id.is_some())
+        self.has_error
+            || self.has_result
+            || (self.id.is_some() && !(self.has_method && self.may_ask))
     }
 }
 
@@ -216,13 +221,15 @@ impl CallMeter {
                 // What began before and had no member of an answer was a list, or is of no concern.
                 answers.pop_if(|it| !it.is_one());
                 if answers.len() <= 2 * calls.each.len() {
-                    answers.push(Answer { is_in_list: inside != at, ..Answer::default() });
+                    let (is_in_list, may_ask) = (inside != at, calls.is_mcp);
+                    answers.push(Answer { is_in_list, may_ask, ..Answer::default() });
                 }
             }
             let Some(answer) = answers.last_mut() else { return };
             match (inside, value) {
                 (b"/id", Value::Scalar(id)) => answer.id = Some(id.to_vec()),
                 (b"/method", _) => answer.has_method = true,
+                (b"/params", _) => answer.may_ask = true,
                 (b"/result", _) => answer.has_result = true,
                 (b"/result/resultType", Value::Scalar(mcp::ASKS_BACK)) => {
                     answer.is_turned_away = calls.is_mcp

@@ -10,6 +10,7 @@ use serde::de::{DeserializeSeed, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
 use crate::dialect::Dialect;
+use crate::features::wrapped;
 use crate::json::{Object, Text, alike, is_plain};
 use crate::scan::text;
 use crate::{QuoteError, guess, limits};
@@ -93,6 +94,21 @@ pub(crate) struct Survey<'a> {
 
 impl<'a> Survey<'a> {
     pub fn of(
+        request: &Object<'a>,
+        dialect: &Dialect,
+        image_tokens: u32,
+    ) -> Result<Self, QuoteError> {
+        let mut survey = Self::of_fields(request, dialect, image_tokens)?;
+        // Not every backend reads these, so their text must not raise an estimate.
+        for (_, fields) in wrapped(request)? {
+            let inner = Self::of_fields(&fields, dialect, image_tokens)?;
+            (inner.is_unbounded || inner.is_mixed).then(|| survey.found_unbounded());
+            survey.tools.extend(inner.tools);
+        }
+        Ok(survey)
+    }
+
+    fn of_fields(
         request: &Object<'a>,
         dialect: &Dialect,
         image_tokens: u32,

@@ -9,6 +9,8 @@ use crate::{QuoteError, limits, scan};
 
 /// Fields whose members some servers read as if they stood at the top of the request.
 const WRAPPERS: [&str; 2] = ["extra_body", "chat_template_kwargs"];
+/// Gemini has its own fields under this name, inside a wrapper.
+const VENDOR: &str = "google";
 
 /// Fields with which a request changes what the backend has stored, or leaves a job running there.
 const ACTING: [&str; 6] =
@@ -63,8 +65,7 @@ impl<'a> Features<'a> {
     /// Checks a request's fields, and the tools that it offers.
     pub fn check(&mut self, request: &Object, streams: bool) -> Result<(), QuoteError> {
         self.check_fields(request, streams)?;
-        for name in WRAPPERS {
-            let Some(inner) = request.get::<Object>(name, "an object")? else { continue };
+        for (name, inner) in wrapped(request)? {
             let priced = CAPS.iter().chain(&CHOICES).chain(&WRAPPERS).chain(&["model", "messages"]);
             if priced.into_iter().any(|priced| inner.members().any(|(key, _)| alike(key, priced))) {
                 let expected = "without a model, messages, a cap or a number of choices";
@@ -154,6 +155,19 @@ impl<'a> Features<'a> {
         }
         Ok(())
     }
+}
+
+/// The objects inside a request whose members may count as its own, with their names.
+pub(crate) fn wrapped<'a>(
+    request: &Object<'a>,
+) -> Result<Vec<(&'static str, Object<'a>)>, QuoteError> {
+    let mut found = Vec::new();
+    for name in WRAPPERS {
+        let Some(inner) = request.get::<Object>(name, "an object")? else { continue };
+        found.extend(inner.get::<Object>(VENDOR, "an object")?.map(|it| (VENDOR, it)));
+        found.push((name, inner));
+    }
+    Ok(found)
 }
 
 fn is_off(value: &RawValue) -> bool {

@@ -178,6 +178,7 @@ fn a_request_that_can_act_does_not_only_answer() {
         (r#""previous_response_id":"resp_1""#, false),
         (r#""prompt":{"id":"pmpt_1"}"#, false),
         (r#""extra_body":{"cached_content":"c"}"#, false),
+        (r#""extra_body":{"google":{"cached_content":"c"}}"#, false),
     ] {
         let body = format!(r#"{{"model":"sim",{members}}}"#);
         let quote = table.quote("POST", "/v1/responses", body.as_bytes()).unwrap();

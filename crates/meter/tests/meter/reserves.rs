@@ -154,3 +154,20 @@ fn no_cap_of_the_gateways_stops_a_compaction() {
     let quote = quote_under(route, "/v1/responses/compact", &with(r#""input":"a""#)).unwrap();
     assert_eq!((quote.edited_body, quote.output_price.nanos()), (None, 1_000_000 * 4000 - 27_000));
 }
+
+#[test]
+fn stored_content_reserves_the_context_inside_a_wrapper_too() {
+    let price = |members: &str| {
+        let body = with(&format!(r#""max_tokens":9,"messages":[],{members}"#));
+        quote_under("", CHAT, &body).unwrap().price
+    };
+    let stored = price(r#""cached_content":"c""#);
+    for members in [
+        r#""extra_body":{"cached_content":"c"}"#,
+        r#""extra_body":{"google":{"cachedContent":"c"}}"#,
+        r#""chat_template_kwargs":{"prompt":[{"type":"file","file":{"file_id":"f"}}]}"#,
+    ] {
+        assert_eq!(price(members), stored, "{members}");
+    }
+    assert!(price(r#""extra_body":{"google":{"thinking_config":{"thinking_budget":9}}}"#) < stored);
+}

@@ -34,6 +34,17 @@ fn calls_that_are_turned_away_are_not_charged() {
         (&batch, json!([]), 0),
         (&batch, json!([{"id": 0, "result": 1}, {"id": 1, "result": null}]), 2),
         (&one, json!("no healthy upstream"), 0),
+        // Some nodes repeat the method in each answer.
+        (&one, json!({"method": "sim_work", "result": 7, "id": 1}), 1),
+        (&one, json!({"method": "sim_work", "result": null, "id": 1}), 1),
+        (&one, json!({"method": "sim_work", "error": {"code": 3}, "id": 1}), 1),
+        (&one, json!({"method": "sim_work", "error": {"code": -32602}, "id": 1}), 0),
+        (
+            &batch,
+            json!([{"method": "m", "params": [], "result": 1, "id": 0}, {"method": "news"}]),
+            1,
+        ),
+        (&one, json!({"method": "ask", "params": [], "id": 1}), 0),
         // A reverted `eth_call` has run.
         (&one, error(1.into(), 3), 1),
         (&with_notification, json!([error(1.into(), -32602)]), 1),
