@@ -510,6 +510,10 @@ mod tests {
             ),
             ("/echo?t=the-proxys-own%2Dtoken&token=next-page", Some("?token=next-page")),
             ("/echo?key=a-long-key-or-the-name-of-a-thing", None),
+            ("/echo?app_id=440", None),
+            ("/echo?clientId=7", None),
+            ("/echo?user_ip=192.0.2.1", None),
+            ("/v1beta/models/g:generateContent?client_id=7&alt=sse", Some("?alt=sse")),
             ("/echo?token=a-token-that-no-header-has", None),
             ("/v1beta/the-proxys-own-token", None),
         ] {

@@ -14,9 +14,9 @@ const KEY_HEADERS: [&str; 4] = ["api-key", "authorization", "x-api-key", "x-goog
 const KEY_BYTES: usize = 16;
 /// The parameters that hold a caller's key or name in any API, in lower case and with only their letters.
 const CALLERS: &str = "\
-    accesskey accesstoken apikey apisecret apitoken appid appkey authkey authorization authtoken \
-    bearertoken clientid clientsecret oauthtoken privatetoken quotauser secretkey subscriptionkey \
-    userip xapikey xgoogapikey";
+    accesskey accesstoken apikey apisecret apitoken appkey authkey authorization authtoken \
+    bearertoken clientsecret oauthtoken privatetoken quotauser secretkey subscriptionkey \
+    xapikey xgoogapikey";
 /// The parameters of the vendors' APIs for models.
 const OF_MODELS: [&str; 6] = ["alt", "api-version", "beta", "deployment", "intent", "model"];
 
@@ -73,8 +73,11 @@ pub(super) fn anonymous(target: &str, is_a_models: bool, keys: &Keys, sieve: &mu
             _ if keys.are_in(pair) || CALLERS.split(' ').any(|it| it == letters) => {
                 Field::Identifying
             }
-            "key" if is_a_models || is_googles => Field::Identifying,
+            "appid" | "clientid" | "key" | "userip" if is_a_models || is_googles => {
+                Field::Identifying
+            }
             // It may as well name what is asked for, and then no answer would be right without it.
+            "appid" | "clientid" | "userip" => Field::Unknown,
             "auth" | "key" | "password" | "secret" | "token" if value.len() >= KEY_BYTES => {
                 Field::Unknown
             }
