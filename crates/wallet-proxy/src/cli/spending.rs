@@ -43,7 +43,7 @@ struct Sum {
     calls: u64,
     charges: u64,
     fees: u64,
-    /// Charged to another copy of the wallet, or charged or expired while this one was away.
+    /// Charged to another copy of the wallet or to an allowance, or charged or expired while this one was away.
     other: u64,
 }
 
@@ -54,7 +54,9 @@ impl Sum {
         match event {
             Event::Call { .. } => Some(Self { calls: 1, charges: amount, ..none }),
             Event::Fee { .. } => Some(Self { fees: amount, ..none }),
-            Event::OtherCopy | Event::Unresolved => Some(Self { other: amount, ..none }),
+            Event::OtherCopy | Event::Unresolved | Event::Allowed if amount > 0 => {
+                Some(Self { other: amount, ..none })
+            }
             _ => None,
         }
     }
@@ -71,6 +73,37 @@ impl Sum {
             [self.charges, self.fees, self.other].map(|it| Dollars(it.into()).to_string());
         [self.calls.to_string()].into_iter().chain(amounts)
     }
+}
+
+/// Takes the money that has come back off the entries by which it left, the newest first. Likewise what is still `in_allowances`.
+fn net_of_returns(mut entries: Vec<Entry>, in_allowances: u64) -> Vec<Entry> {
+    // What is found again had mostly been taken for expired, and that was no spending.
+    let mut expired = 0;
+    for Entry { event, amount, .. } in &mut entries {
+        match event {
+            Event::Expired => expired += *amount,
+            Event::Recovered => set_off(amount, &mut expired),
+            _ => {}
+        }
+    }
+    let (mut unspent, mut found) = (in_allowances, 0);
+    for Entry { event, amount, .. } in entries.iter_mut().rev() {
+        let back = match event {
+            Event::Allowed | Event::TakenBack => &mut unspent,
+            Event::OtherCopy | Event::Unresolved | Event::Recovered => &mut found,
+            _ => continue,
+        };
+        if event.is_credit() {
+            *back += *amount;
+        } else {
+            set_off(amount, back);
+        }
+    }
+    entries
+}
+
+fn set_off(one: &mut u64, other: &mut u64) {
+    (*one, *other) = (one.saturating_sub(*other), other.saturating_sub(*one));
 }
 
 impl By {
@@ -104,8 +137,9 @@ impl SpendingArgs {
     ) -> anyhow::Result<()> {
         let mut sums = BTreeMap::<Vec<_>, Sum>::new();
         for name in &providers.among(chosen)? {
+            let wallet = Wallet::open_with(&providers.dir_of(name), options.clone())?;
             let entries =
-                Wallet::open_with(&providers.dir_of(name), options.clone())?.history().await?;
+                net_of_returns(wallet.history().await?, wallet.left_in_allowances().await?);
             let recent =
                 entries.iter().filter(|it| Some(Duration::from_millis(it.at)) >= self.since);
             for (entry, sum) in recent.filter_map(|it| Some((it, Sum::of(it)?))) {
@@ -138,5 +172,31 @@ impl SpendingArgs {
             let cells = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}"));
             print(Vec::from_iter(cells).join("  ").trim_end())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn other(history: &str, in_allowances: u64) -> u64 {
+        let entry = |text: &str| {
+            let (kind, amount) = text.trim().split_once(' ').unwrap();
+            serde_json::from_str(&format!(r#"{{"at":0,"kind":"{kind}","amount":{amount}}}"#))
+                .unwrap()
+        };
+        let entries = net_of_returns(history.split(',').map(entry).collect(), in_allowances);
+        entries.iter().filter_map(Sum::of).map(|it| it.other).sum()
+    }
+
+    #[test]
+    fn money_that_has_come_back_or_still_can_was_not_spent() {
+        assert_eq!(other("allowed 100, taken_back 60", 0), 40);
+        assert_eq!(other("allowed 100, allowed 50, taken_back 90", 45), 15);
+        assert_eq!(other("allowed 100", 100), 0);
+        // As after the recovery of a wallet that had imported its credit.
+        assert_eq!(other("expired 20, recovered 20, other_copy 7, recovered 6", 0), 1);
+        assert_eq!(other("expired 20, other_copy 7, recovered 20", 0), 7);
+        assert_eq!(other("expired 20", 0), 0);
     }
 }

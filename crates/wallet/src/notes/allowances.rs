@@ -193,6 +193,12 @@ impl Wallet {
         Ok(self.known_allowances())
     }
 
+    /// The most that is left in all of them, in nano-dollars, as it was last seen. It sends nothing.
+    #[doc(hidden)]
+    pub async fn left_in_allowances(&self) -> Result<u64> {
+        Ok(goals::totals(&self.home, &*self.home.state.snapshot().await?)?.allowed)
+    }
+
     /// Another copy of what [`Self::allow`] gave.
     pub async fn allowance(&self, number: u32) -> Result<Allowance> {
         self.balance().await?;
