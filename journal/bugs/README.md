@@ -12,6 +12,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A wallet that only allowed or withdrew was lost to its words](allowing-files-no-signpost.md)
 - [A provider could alter the state in another copy's refund ticket](altered-state-of-a-copys-spend.md)
 - [One app of a proxy got another's answer](another-token-is-given-the-parked-answer.md)
+- [A JSON-RPC answer that named its method was free](answer-that-names-its-method-is-free.md)
 - [An HTTP/2 backend that answers an upload and reads no more holds it for ten minutes](answered-upload-hangs.md)
 - [After 4,096 pruned epochs, an audit counted an ended generation's payouts again](audit-counts-lapsed-payouts.md)
 - [A second upgrade took true disks for outdated ones](back-then-upgrade-shuts-store.md)
@@ -36,6 +37,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A backend that died during a long download was paid in full](backend-death-charges-long-download.md)
 - [A call that left just before an outage could not be collected](call-that-left-just-before-outage-cannot-be-collected.md)
 - [A collected answer had the first try's JSON-RPC id](collected-answer-has-the-earlier-rpc-id.md)
+- [`connect()` sent OpenAI's SDK to another route](connect-sends-openais-sdk-to-another-route.md)
 - [A date that was put right lost a paid answer](corrected-date-loses-answer-and-pays-twice.md)
 - [A dead gateway's many calls were refunded late](many-orphans-are-refunded-late.md)
 - [An overloaded store served nothing](overloaded-store-serves-nothing.md)
@@ -59,6 +61,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A delivered call left its answer to the next equal call](delivered-call-leaves-its-answer-to-the-next.md)
 - [Several devices could fund more deposits than a page holds](devices-fund-more-than-a-page-holds.md)
 - [One failed look-up kept a refund pending for five minutes](failed-look-up-hides-refund.md)
+- [Gemini's stored context outran its reserve](geminis-cached-content-outruns-reserve.md)
 - [A job that was a few seconds old when its only relay froze was not collected](job-before-a-freeze-is-not-collected.md)
 - [A collection that was killed was paid for again](killed-collection-is-paid-again-unrefused.md)
 - [A killed proxy reset a connection after a whole reply](killed-proxy-resets-after-whole-reply.md)
@@ -77,6 +80,9 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A charged call was told that its refund was safe](parked-answer-is-called-refunded.md)
 - [The name of a top-up handed out an older allowance](order-of-a-top-up-hands-out-the-whole-allowance.md)
 - [A stock client paid again and again for a code that was owed](owed-code-is-paid-again.md)
+- [Prompts for one provider went to another](pinned-models-prompt-goes-to-default.md)
+- [Prices rose without consent, by settings that are no rate](prices-rise-without-consent.md)
+- [A query lost the id of what it asked for](query-loses-the-id-of-what-is-asked-for.md)
 - [A second device's deposit expired beside a wallet that kept renewing](renew-lets-other-devices-deposit-expire.md)
 - [A repaid debt was listed again after a restore](repaid-debt-is-listed-again.md)
 - [A repeat paid again while the gateway with its answer was away](repeat-pays-again-while-parked-answer-is-away.md)
@@ -85,6 +91,9 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A restore threw the gateways' backlog away](restore-throws-backlog-away.md)
 - [A restored billing node kept a payment](restored-billing-node-keeps-a-payment.md)
 - [Equal calls hung for ten minutes, and then lost their answers](second-of-two-equal-calls-is-not-put-off.md)
+- [A second provider replaced the first one's list of models](second-provider-replaces-defaults-models.md)
+- [A top-up expired under a program that made one call at a time](short-package-runs-let-top-up-expire.md)
+- [`spending` left allowances out, and counted money that had come back](spending-omits-what-agents-spent.md)
 - [Two copies of a billing node funded one payment twice](two-billing-nodes-fund-twice.md)
 - [A roll showed two price lists for one price file](roll-shows-two-price-lists.md)
 - [A power cut lost an answer that only the gateway's kernel had](power-cut-charges-answer-in-kernel.md)

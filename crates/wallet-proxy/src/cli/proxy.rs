@@ -140,8 +140,9 @@ async fn clear_up(wallets: &Wallets, signals: &mut Signals) {
 /// The input closes when the last process that has it ends, however that happens. Forked workers inherit it.
 async fn attached(wallets: &Wallets) -> anyhow::Result<()> {
     let (_news, (open, closed)) = (Queued::start(), oneshot::channel::<()>());
-    let ((proxy, url, token), mut signals) =
+    let ((mut proxy, url, token), mut signals) =
         (listen_for_one_app(wallets).await?, Signals::catch()?);
+    proxy.share_one_base_url();
     // The runtime would wait for a thread of its own.
     std::thread::spawn(move || (io::copy(&mut io::stdin(), &mut io::sink()), drop(open)));
     print(format_args!("ready {url} {token}"))?;

@@ -5,12 +5,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use http::header::CONTENT_TYPE;
-use http::{Request, Response};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Limited, StreamBody};
 use hyper::body::Frame;
 use quietmeter_wallet::hosting::{Content, Desk, Host, Refusal};
 use quietmeter_wallet::{Wallet, limits};
+use quietmeter_wallet_core::error::Error;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -97,22 +98,32 @@ impl Counter {
     }
 }
 
-/// The main provider's list of models, if it gives one, with the others' models at its end.
+/// The main provider's list of models, with the others' models at its end. Any other reply of that provider's is passed on
+/// as it is, unless it says that there is no such list.
 pub(super) async fn list_models(
     counters: &[Counter],
     main: Option<Response<Body>>,
-) -> Response<Body> {
-    let list = async {
-        let body = Limited::new(main?.into_body(), limits::DOCUMENT_BYTES).collect().await.ok()?;
-        serde_json::from_slice(&body.to_bytes()).ok().filter(|it: &Value| it["data"].is_array())
+) -> Result<Response<Body>, Error> {
+    let (mut head, body) = match main.filter(|it| it.status() != StatusCode::NOT_FOUND) {
+        Some(reply) if !reply.status().is_success() => return Ok(reply),
+        Some(reply) => reply.into_parts(),
+        None => {
+            let none = json!({"object": "list", "data": [], "has_more": false}).to_string();
+            let reply = Response::builder().header(CONTENT_TYPE, "application/json");
+            reply.body(whole(none.into())).expect("the header is valid").into_parts()
+        }
     };
-    let mut list =
-        list.await.unwrap_or_else(|| json!({"object": "list", "data": [], "has_more": false}));
-    if list["has_more"] != true {
+    let body = Limited::new(body, limits::DOCUMENT_BYTES).collect().await;
+    let mut body = body.map_err(|cause| Error::Interrupted(cause.to_string()))?.to_bytes();
+    if let Ok(mut list) = serde_json::from_slice::<Value>(&body)
+        && list["has_more"] != true
+        && let Some(Value::Array(models)) = list.get_mut("data")
+    {
         let added =
             join_all(counters.iter().filter(|it| !it.name.is_default()).map(Counter::models));
-        list["data"].as_array_mut().expect("it was checked").extend(added.await.concat());
+        models.extend(added.await.concat());
+        body = list.to_string().into();
+        head.headers.remove(CONTENT_LENGTH);
     }
-    let reply = Response::builder().header(CONTENT_TYPE, "application/json");
-    reply.body(whole(list.to_string().into())).expect("the header is valid")
+    Ok(Response::from_parts(head, whole(body)))
 }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use futures_util::future::{OptionFuture, join, join_all};
-use http::header::{CONTENT_ENCODING, UPGRADE};
+use futures_util::future::{join, join_all};
+use http::header::{CONTENT_ENCODING, UPGRADE, USER_AGENT};
 use http::{HeaderValue, Method, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
@@ -50,6 +50,8 @@ struct Handler {
     counters: Vec<Counter>,
     /// If requests may name one.
     providers: Option<Providers>,
+    /// Every SDK was given the same, which has no `/v1`.
+    has_one_base_url: bool,
 }
 
 /// Closes the roll when it is dropped, so that calls which are dropped after it do not look as if their
@@ -112,7 +114,8 @@ impl Proxy {
         let may_return = found.iter().all(|address| address.port() != 0);
         let open = |(name, wallet)| Counter::open(name, wallet, &tokens, may_return);
         let counters = join_all(wallets.open.into_iter().map(open)).await;
-        let handler = Handler { guard, counters, providers: wallets.providers };
+        let handler =
+            Handler { guard, counters, providers: wallets.providers, has_one_base_url: false };
         Ok(Self { listener, handler: Arc::new(handler) })
     }
 
@@ -122,6 +125,11 @@ impl Proxy {
         let handler = Arc::get_mut(&mut self.handler).expect("it is not yet running");
         handler.guard.admits_own_user = true;
         handler.counters.iter_mut().for_each(Counter::serve_one_app);
+    }
+
+    /// For a proxy whose app gives its bare address to the SDKs of all vendors.
+    pub(crate) fn share_one_base_url(&mut self) {
+        Arc::get_mut(&mut self.handler).expect("it is not yet running").has_one_base_url = true;
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -236,21 +244,28 @@ impl Handler {
         if let Some(receipt) = self.receipt_at(request.uri().path()).await {
             return Ok(receipt.map(whole));
         }
-        let counter = self.counter(&name);
-        if wants_all_models {
-            let main =
-                OptionFuture::from(counter.ok().map(|it| it.forward(token, request, backlog)));
-            return Ok(counter::list_models(&self.counters, main.await.and_then(Result::ok)).await);
-        }
-        let counter = counter?;
+        let counter = match self.counter(&name) {
+            Err(_) if wants_all_models => {
+                return counter::list_models(&self.counters, None).await.map_err(refuse);
+            }
+            counter => counter?,
+        };
         if request.headers().get(UPGRADE).is_some_and(is_websocket) {
             let reply = socket::accept(counter.desk_for(token), request.map(drop));
             return Ok(reply.await?.map(whole));
         }
-        let asked = is_among_several.then(|| request.uri().clone());
+        if self.has_one_base_url {
+            put_under_v1(&mut request);
+        }
+        let asked = is_among_several.then(|| (request.method().clone(), request.uri().clone()));
         let mut reply = counter.forward(token, request, backlog).await?;
-        asked.inspect(|it| choice::confine_links(&name, it.path(), reply.headers_mut()));
-        Ok(reply)
+        if wants_all_models {
+            reply = counter::list_models(&self.counters, Some(reply)).await.map_err(refuse)?;
+        }
+        Ok(match asked {
+            Some((method, uri)) => choice::confine_links(&name, (&method, uri.path()), reply),
+            None => reply,
+        })
     }
 
     /// A receipt's path does not say whose call it is for.
@@ -293,6 +308,21 @@ async fn read(request: http::Request<Incoming>) -> Result<http::Request<Bytes>> 
         }
     })?;
     Ok(http::Request::from_parts(head, body.to_bytes()))
+}
+
+/// OpenAI's SDK leaves `/v1` to its base URL, and a provider may sell something else at the path without it. The desk takes
+/// it off again if only that is sold.
+fn put_under_v1(request: &mut http::Request<Bytes>) {
+    let (headers, uri) = (request.headers(), request.uri());
+    let agent = headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    // Frameworks on top of it set a user agent of their own.
+    let is_an_sdks = agent.contains("OpenAI/") || headers.contains_key("x-stainless-lang");
+    if is_an_sdks
+        && uri.path().split('/').nth(1).is_some_and(|it| it != "v1")
+        && let Some(Ok(uri)) = uri.path_and_query().map(|it| format!("/v1{it}").parse())
+    {
+        *request.uri_mut() = uri;
+    }
 }
 
 fn is_websocket(protocol: &HeaderValue) -> bool {
