@@ -45,6 +45,11 @@ impl Wallet {
         Ok(gateways.ask(2, one).await?.into_iter().flatten().max_by_key(|it| it.list.number))
     }
 
+    /// Reads the tree's new leaves, for any device's deposits.
+    pub async fn find_deposits(&self) -> Result<()> {
+        self.ledger.find_deposits().await.map(drop)
+    }
+
     /// What `code` has been funded with, by the signed tree.
     pub async fn deposit_to(&self, code: &DepositCode) -> Result<Option<Money>> {
         self.ledger.find_deposits().await?;
@@ -56,9 +61,24 @@ impl Wallet {
     /// The nonce of every authorization that pays for `code`, so that the token takes at most one of them. Without
     /// the secret in it, anyone could match the chain's payments with the tree's leaves.
     pub fn payment_nonce(&self, code: &DepositCode) -> [u8; 32] {
+        self.nonce("quietmeter wallet x402 nonce 1", code.commitment.0.as_bytes())
+    }
+
+    /// That of the automatic top-up which follows so many nano-dollars of others in `month`. Every copy of the wallet
+    /// comes to the same, so the token takes one of theirs.
+    pub fn monthly_nonce(&self, month: &str, after: u64) -> [u8; 32] {
+        self.nonce("quietmeter wallet x402 monthly nonce 1", format!("{month} {after}").as_bytes())
+    }
+
+    fn nonce(&self, purpose: &str, of: &[u8]) -> [u8; 32] {
         let identity = &self.home.identity;
-        let parts = [&identity.secret.to_bytes()[..], &identity.id.0, code.commitment.0.as_bytes()];
-        blake3::derive_key("quietmeter wallet x402 nonce 1", &Zeroizing::new(parts.concat()))
+        let parts = [&identity.secret.to_bytes()[..], &identity.id.0, of];
+        blake3::derive_key(purpose, &Zeroizing::new(parts.concat()))
+    }
+
+    /// An allowance's wallet cannot.
+    pub fn check_can_pay_in(&self) -> Result<()> {
+        self.home.identity.check_is_the_owner()
     }
 
     /// One request to billing, by the wallet's proxy if it has one. No relay carries it.

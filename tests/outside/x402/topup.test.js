@@ -33,6 +33,7 @@ run(...wallet, "init", ...gateways);
 /** Does not hold up this process, which is the facilitator's too. */
 const command = (...words) => promisify(execFile)(env.QUIETMETER, words);
 const topUp = (...words) => command(...wallet, "topup", ...words);
+const byCoin = (dollars) => topUp(dollars, "--key-file", keyOf(payer));
 const newCode = () => run(...wallet, "deposit-code");
 const stock = wrapFetchWithPaymentFromConfig(fetch, { schemes: [{ network: NETWORK, client: new ExactEvmScheme(payer) }], spendControls: false });
 const post = (send, path, body, headers) => send(billing.url + path, { method: "POST", body: JSON.stringify(body), headers });
@@ -170,7 +171,7 @@ test("an authorization funds one code, and then nothing ties it to that", patien
 
 for (const step of ["after verify", "settle", "after settle", "after eth_getTransactionReceipt"])
   test(`billing is killed at ${step}`, patience, async () => {
-    await Promise.all([at(step, crash), topUp("1").catch(() => topUp("1"))]);
+    await Promise.all([at(step, crash), byCoin("1").catch(() => byCoin("1"))]);
     await Promise.all([at(step, crash), final(stock, "/topup", { code: newCode(), dollars: 1 })]);
     await books(2);
   });
@@ -191,9 +192,9 @@ test("billing is killed while the ledger makes its deposit", patience, async () 
 
 test("a killed wallet's repeat pays nothing more, even for another amount", patience, async () => {
   for (const again of ["4", "3"]) {
-    const first = topUp("4");
+    const first = byCoin("4");
     await Promise.all([at("after settle", () => first.child.kill("SIGKILL")), assert.rejects(first)]);
-    assert.match((await topUp(again)).stdout, /^deposited \$4.00/);
+    assert.match((await byCoin(again)).stdout, /^deposited \$4.00/);
     await books(4);
   }
 });
@@ -289,8 +290,8 @@ test("a disk that is put back funds no second code", patience, async () => {
   assert.ok(records().every((record) => record.state === "gift"));
 });
 
-test("by card, it prints the link and waits", patience, async () => {
-  const waiting = topUp("20", "--card");
+test("with no key named, it prints the link and waits, though it has paid with one", patience, async () => {
+  const waiting = topUp("20");
   const [link] = await once(waiting.child.stdout, "data");
   await command("deposit", ...cluster, link.match(/^https:\/\/pay.example\/\?c=(\w+)/)[1], "20");
   assert.match((await waiting).stdout, /\ndeposited \$20.00\n/);

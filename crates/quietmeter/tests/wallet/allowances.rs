@@ -47,7 +47,13 @@ async fn an_agent_spends_its_allowance_and_no_more_and_the_rest_comes_back() -> 
     call("one").await?;
     call("two").await?;
     assert_fails_with(call("three").await, "Its owner can top it up");
-    for command in ["words", "deposit-code", "allow 1", "withdraw all --payee me"] {
+    for command in [
+        "words",
+        "deposit-code",
+        "topup 5 --below 2 --monthly 20",
+        "allow 1",
+        "withdraw all --payee me",
+    ] {
         assert_fails_with(
             agent.run(&Vec::from_iter(command.split(' '))).await,
             "holds an allowance",

@@ -150,5 +150,16 @@ async fn the_command_that_a_new_wallet_names_shows_its_own_words() -> Result<()>
         let shown = shell.env("HOME", testbed.scratch("home")).output().await?.stdout;
         assert_eq!(String::from_utf8(shown)?, cli.run(&["--provider", name, "words"]).await?);
     }
+
+    let all = cli.run(&["words"]).await?;
+    let (found, file) = (Cli(testbed.scratch("found")), testbed.scratch("paper"));
+    std::fs::write(&file, &all)?;
+    for name in ["default", "acme"] {
+        let own = cli.run(&["--provider", name, "words"]).await?;
+        assert!(all.contains(&format!("# provider {name} {gateway}\n{own}")), "{all}");
+        let mut recover = found.command(&["--provider", name, "recover", gateway]);
+        assert!(recover.stdin(std::fs::File::open(&file)?).status().await?.success());
+        assert_eq!(found.run(&["--provider", name, "words"]).await?, own);
+    }
     Ok(())
 }

@@ -56,7 +56,7 @@ enum Command {
         /// `default` takes the pin off
         name: Name,
     },
-    /// Print the 24 words from which `recover` finds all of the money
+    /// Print the 24 words from which `recover` finds a wallet's money, for each provider
     Words,
     /// Make a wallet from its 24 words, which it reads on stdin. Other devices with them can go on paying
     Recover(InitArgs),
@@ -308,6 +308,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             Command::Pin { .. }
             | Command::Call { .. }
             | Command::Renew
+            | Command::Words
             | Command::Spending(_)
             | Command::Serve { .. }
             | Command::Run { .. },
@@ -333,8 +334,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Command::Pin { model, name } => providers.pin(&model, &name),
         Command::Spending(spending) => spending.run(providers, chosen, options).await,
-        Command::Words => words::show(dir),
-        Command::Recover(args) => words::recover(dir, args.setup()?, options).await,
+        Command::Words => words::show(providers, chosen),
+        Command::Recover(args) => words::recover(dir, &name, args.setup()?, options).await,
         Command::Gateways { route, afresh } => {
             Wallet::reroute(dir, route.setup(None), afresh, options.clone()).await?;
             say(&quietmeter_wallet::hosting::status_of(dir, options)?.summary());

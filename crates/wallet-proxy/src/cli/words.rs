@@ -3,17 +3,55 @@
 use std::io::{self, BufRead, IsTerminal, Read};
 use std::path::Path;
 
-use anyhow::Context;
-use quietmeter_wallet::{BadWords, Event, Options, Setup, Wallet, Words};
+use anyhow::{Context, bail, ensure};
+use quietmeter_wallet::hosting::{status_of, words_of};
+use quietmeter_wallet::{BadWords, Error, Event, Options, Setup, Wallet, Words};
 use quietmeter_wallet_core::words::{COUNT, MAX_BYTES};
 use zeroize::Zeroizing;
 
 use super::show::show_balance;
 use super::{print, say};
+use crate::providers::{Name, Providers};
 
-pub(super) fn show(dir: &Path) -> anyhow::Result<()> {
-    let words = quietmeter_wallet::hosting::words_of(dir)?.expose();
-    say("write these down with the provider's URL. Whoever has them can spend all of the credit");
+/// Begins the line before each wallet's words, if there are several.
+const HEADING: &str = "# provider ";
+/// Of a file with the words of many wallets.
+const MOST_BYTES: usize = 64 * MAX_BYTES;
+
+/// With several wallets and none `chosen`, it shows all, since one's words find no money of another's.
+pub(super) fn show(providers: &Providers, chosen: Option<Name>) -> anyhow::Result<()> {
+    let names = providers.among(chosen)?;
+    let [only] = &names[..] else { return show_all(providers, &names) };
+    let words = words_of(&providers.dir_of(only))?;
+    say(
+        "write these down with the provider's URL. Whoever has them can spend all of this wallet's credit",
+    );
+    print_words(&words)
+}
+
+fn show_all(providers: &Providers, names: &[Name]) -> anyhow::Result<()> {
+    say(
+        "each wallet has words of its own. Write down ALL of them, each with its name and its provider's URL",
+    );
+    let mut failed = Vec::new();
+    for name in names {
+        let dir = providers.dir_of(name);
+        match words_of(&dir) {
+            Ok(words) => {
+                let gateways = status_of(&dir, Options::default()).map(|it| it.gateways.join(" "));
+                print(format!("{HEADING}{name} {}", gateways.unwrap_or_default()).trim_end())?;
+                print_words(&words)?;
+            }
+            Err(Error::NotTheOwner) => say(&format!("{name} holds an allowance, and has no words")),
+            Err(cause) => failed.push(format!("the words of {name} are missing: {cause}")),
+        }
+    }
+    ensure!(failed.is_empty(), failed.join("\n"));
+    Ok(())
+}
+
+fn print_words(words: &Words) -> anyhow::Result<()> {
+    let words = words.expose();
     if !io::stdout().is_terminal() {
         return print(&*words);
     }
@@ -22,30 +60,55 @@ pub(super) fn show(dir: &Path) -> anyhow::Result<()> {
         .try_for_each(|(place, word)| print(format_args!("{place:2}. {word}")))
 }
 
+/// The words of `name`, if `text` is what [`show_all`] has printed, and otherwise all of it.
+fn section<'a>(text: &'a str, name: &Name) -> anyhow::Result<&'a str> {
+    let sections = text.split(HEADING).skip(1).filter_map(|it| {
+        let (heading, words) = it.split_once('\n')?;
+        Some((heading.split_whitespace().next()?, words))
+    });
+    let (own, others): (Vec<_>, Vec<_>) = sections.partition(|it| it.0 == name.to_string());
+    let others = Vec::from_iter(others.iter().map(|it| it.0)).join(", ");
+    match own.first() {
+        None if others.is_empty() => return Ok(text),
+        None => bail!("these are the words of {others}: say which with --provider NAME"),
+        Some(_) if others.is_empty() => {}
+        Some(_) => say(&format!(
+            "this recovers only {name}. Repeat it with --provider for each of {others}"
+        )),
+    }
+    Ok(own[0].1)
+}
+
 /// A person's words end with the last, and a file's with the file.
-fn read() -> anyhow::Result<Words> {
+fn read(name: &Name) -> anyhow::Result<Words> {
     let is_typed = io::stdin().is_terminal();
-    let mut stdin = io::stdin().lock().take(MAX_BYTES as u64 + 1);
-    let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_BYTES + 1));
+    let mut stdin = io::stdin().lock().take(MOST_BYTES as u64);
+    let mut bytes = Zeroizing::new(Vec::with_capacity(MOST_BYTES));
     if is_typed {
         say(&format!("type the wallet's {COUNT} words, on as many lines as you like"));
     }
     loop {
         let has_ended = stdin.read_until(b'\n', &mut bytes).context("cannot read stdin")? == 0;
+        if !has_ended && !is_typed {
+            continue;
+        }
         // UTF-16, which some editors save, has a zero beside each letter.
         bytes.retain(|byte| *byte != 0);
-        match Words::parse(&String::from_utf8_lossy(&bytes)) {
-            words if has_ended => return Ok(words?),
-            Err(BadWords::Count(..COUNT)) => {}
-            words if is_typed => return Ok(words?),
-            _ => {}
+        match Words::parse(section(&String::from_utf8_lossy(&bytes), name)?) {
+            Err(BadWords::Count(..COUNT)) if !has_ended => {}
+            words => return Ok(words?),
         }
     }
 }
 
-pub(super) async fn recover(dir: &Path, setup: Setup, options: Options) -> anyhow::Result<()> {
+pub(super) async fn recover(
+    dir: &Path,
+    name: &Name,
+    setup: Setup,
+    options: Options,
+) -> anyhow::Result<()> {
     quietmeter_wallet::hosting::check_vacant(dir)?;
-    let wallet = Wallet::recover_with(dir, &read()?, setup, options).await?;
+    let wallet = Wallet::recover_with(dir, &read(name)?, setup, options).await?;
     say(&wallet.status()?.summary());
     say(&format!("made a wallet in {}. Looking for its money", dir.display()));
     print(format_args!("deployment {}", wallet.deployment_id()))?;

@@ -31,6 +31,8 @@ pub(super) enum Ending {
     Funded(Money),
     /// This offer can never fund that code.
     CodeIsSpoilt(String),
+    /// It has paid for another code, or somebody else.
+    NonceIsUsed,
 }
 
 /// A payment whose terms the owner has agreed to.
@@ -86,7 +88,7 @@ impl Checkout {
         self.payer.account()
     }
 
-    pub async fn pay(&self, wallet: &Wallet, code: &DepositCode) -> Result<Ending> {
+    pub async fn pay(&self, wallet: &Wallet, code: &DepositCode, nonce: Word) -> Result<Ending> {
         let Self { to, terms, payer, amount } = self;
         say(&format!(
             "paying {amount} from {} to {} on {}",
@@ -94,9 +96,8 @@ impl Checkout {
             terms.payee,
             terms.network
         ));
-        let (units, nonce) =
-            (units_of(*amount).expect("it was checked"), wallet.payment_nonce(code));
-        let signed = payer.sign(terms, units, standing::now() + VALID_FOR.as_secs(), Word(nonce));
+        let units = units_of(*amount).expect("it was checked");
+        let signed = payer.sign(terms, units, standing::now() + VALID_FOR.as_secs(), nonce);
         let body = json!({"code": code.to_string(), "dollars": amount.to_string()});
         let payment = encode_header(&terms.payment(&signed));
         let request = Request::post(TOP_UP_PATH).header(PAYMENT_HEADER, payment);
@@ -157,10 +158,7 @@ async fn offer(
             "billing took nothing, since this code had been funded in another way".into(),
         )),
         (_, Some("code_unusable" | "owed")) => Ok(Ending::CodeIsSpoilt(message(&answer))),
-        (_, Some("used")) if is_a_payment => Ok(Ending::CodeIsSpoilt(format!(
-            "the chain has used the nonce {}, and billing has no order for it. If that paid the provider, ask for it back",
-            Word(wallet.payment_nonce(code))
-        ))),
+        (_, Some("used")) if is_a_payment => Ok(Ending::NonceIsUsed),
         (_, Some("payment_required")) => {
             bail!("the payment was refused: {}", explained(message(&answer)))
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use quietmeter_protocol::{DepositCode, Money};
 use quietmeter_wallet::Wallet;
-use quietmeter_x402::{Account, Payer};
+use quietmeter_x402::{Account, Payer, Word};
 
 use self::billing::{Checkout, Ending, read_key};
 use self::standing::Standing;
@@ -20,20 +20,22 @@ use super::show::show_balance;
 use super::{print, say};
 
 const POLL: Duration = Duration::from_secs(2);
+const EARLIER: &str =
+    "an earlier top-up was unfinished, and this is its money. Nothing more was paid";
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Args {
     /// In dollars. With none, show the automatic top-up
     #[arg(allow_negative_numbers = true)]
     amount: Option<Money>,
-    /// Pay by stablecoin, with the account's private key in this file. The path is remembered
+    /// Pay by stablecoin, with the account's private key in this file. Without it, no stablecoin is paid
     #[arg(long, value_name = "FILE", requires = "amount")]
     key_file: Option<PathBuf>,
     /// Agree to pay with this token, if the provider's is not USDC. It is remembered
     #[arg(long, value_name = "ADDRESS", requires = "amount")]
     token: Option<Account>,
-    /// Print the provider's checkout link and wait, although the wallet has a key
-    #[arg(long, requires = "amount", conflicts_with_all = ["key_file", "token", "below"])]
+    /// It changes nothing, and is for scripts that were written for 0.5.0
+    #[arg(long, hide = true, requires = "amount", conflicts_with_all = ["key_file", "token", "below"])]
     card: bool,
     /// Pay nothing now. Have `serve` pay the amount on each day that begins with less than this
     #[arg(long, value_name = "AMOUNT", requires_all = ["amount", "monthly"])]
@@ -56,6 +58,7 @@ impl Args {
             return print(standing::describe(&stored));
         };
         ensure!(amount > Money::ZERO, "a top-up must be more than zero");
+        wallet.check_can_pay_in()?;
         let mut stored = Stored::load(wallet)?;
         if let Some(file) = &self.key_file {
             let is_a_key = file.to_string_lossy().parse::<Payer>().is_ok();
@@ -67,10 +70,17 @@ impl Args {
         let listing = wallet.listing().await?;
         let takes_coins =
             listing.as_ref().and_then(|it| it.billing.as_ref()?.x402.as_ref()).is_some();
-        let insists = self.key_file.is_some() || self.token.is_some() || self.below.is_some();
-        let is_by_coin = insists || takes_coins && stored.key_file.is_some();
-        if self.card || !is_by_coin {
-            if takes_coins && !self.card {
+        // Errors and the provider's pages suggest this command bare, so that must move no money.
+        if self.key_file.is_none() && self.token.is_none() && self.below.is_none() {
+            if let Some(code) = stored.code(Purpose::ByHand) {
+                if let Some(amount) = wallet.deposit_to(&code).await? {
+                    say(EARLIER);
+                    return finish(wallet, Purpose::ByHand, Ending::Funded(amount)).await;
+                }
+                say(
+                    "a payment by stablecoin is unfinished, and may yet arrive: --key-file FILE finishes it",
+                );
+            } else if takes_coins && !self.card {
                 say("this provider also takes stablecoin: give --key-file FILE to pay so");
             }
             return by_card(wallet, amount, listing.and_then(|it| it.list.provider.checkout)).await;
@@ -96,10 +106,10 @@ async fn by_coin(wallet: &Wallet, checkout: &Checkout) -> Result<()> {
     let arrived = if is_resumed { wallet.deposit_to(&code).await? } else { None };
     let ending = match arrived {
         Some(amount) => Ending::Funded(amount),
-        None => checkout.pay(wallet, &code).await?,
+        None => checkout.pay(wallet, &code, Word(wallet.payment_nonce(&code))).await?,
     };
     if matches!(ending, Ending::Funded(amount) if arrived.is_some() || amount != checkout.amount) {
-        say("an earlier top-up was unfinished, and this is its money. Nothing more was paid");
+        say(EARLIER);
     }
     finish(wallet, Purpose::ByHand, ending).await
 }
@@ -119,16 +129,22 @@ pub(super) async fn claim(wallet: &Wallet, gift: &str) -> Result<()> {
 }
 
 async fn finish(wallet: &Wallet, purpose: Purpose, ending: Ending) -> Result<()> {
-    match ending {
-        Ending::Funded(amount) => print(format_args!("deposited {amount}"))?,
-        Ending::CodeIsSpoilt(cause) => {
+    let cause = match ending {
+        Ending::Funded(amount) => {
+            print(format_args!("deposited {amount}"))?;
             Stored::forget(wallet, purpose)?;
-            anyhow::bail!("{cause}. Running this again begins afresh")
+            close_with_the_balance(wallet).await;
+            return Ok(());
         }
-    }
+        Ending::CodeIsSpoilt(cause) => cause,
+        Ending::NonceIsUsed => {
+            "the chain has used this payment's nonce, and it funded nothing here. If it paid the \
+             provider and has not been returned, ask for it back"
+                .into()
+        }
+    };
     Stored::forget(wallet, purpose)?;
-    close_with_the_balance(wallet).await;
-    Ok(())
+    anyhow::bail!("{cause}. Running this again begins afresh")
 }
 
 /// A failure here must not look like the top-up's, or a script would pay again.

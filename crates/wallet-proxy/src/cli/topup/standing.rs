@@ -3,14 +3,18 @@
 //! A payment names its payer to the provider, and to all who read the chain. If a call set it off, its time would point at
 //! that call. So each day has one random moment, and all that decides whether it pays is the balance at the midnight
 //! before it. A moment that is missed is not made up for, since that would show when `serve` began.
+//!
+//! Copies and devices share no count. But each payment's nonce follows from how much the month has had before it, and the
+//! token takes a nonce once. So together they pay no more than one of them could.
 
 use std::convert::Infallible;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use quietmeter_protocol::{Dollars, Money};
-use quietmeter_wallet::{Entry, Event, Wallet};
+use quietmeter_wallet::{Balance, Entry, Event, Wallet};
+use quietmeter_x402::{VALID_FOR, Word};
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
@@ -81,9 +85,12 @@ impl Standing {
         is_due
     }
 
-    /// Later deposits count too, so that it does not repeat the owner's own top-up. No later call does.
+    /// Later deposits count too, so that it does not repeat the owner's own top-up. No later call does. What other
+    /// devices have spent has the date on which it was found.
     fn is_low(&self, history: &[Entry], now: u64) -> bool {
-        let counts = |it: &&Entry| it.at < now / DAY * DAY * 1000 || it.event == Event::Deposit;
+        let counts = |it: &&Entry| {
+            it.at < now / DAY * DAY * 1000 || matches!(it.event, Event::Deposit | Event::OtherCopy)
+        };
         let change = |it: &Entry| i128::from(it.amount) * if it.event.is_credit() { 1 } else { -1 };
         history.iter().filter(counts).map(change).sum::<i128>() < self.below.nanos().into()
     }
@@ -108,16 +115,26 @@ impl Spent {
         }
         total <= order.monthly.nanos()
     }
+
+    /// What the month had before the signature that was last admitted.
+    fn before_last(&self) -> u64 {
+        self.nano_dollars.saturating_sub(self.last.as_ref().map_or(0, |it| it.1.nanos()))
+    }
 }
 
 pub(super) fn describe(stored: &Stored) -> String {
     let Some(Standing { amount, below, monthly, .. }) = &stored.standing else {
         return "there is no automatic top-up".into();
     };
+    let held = held(stored).map(|(_, until)| {
+        let until = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(until));
+        format!(". `serve` holds its last payment back until {until}, so that no call points at it")
+    });
     format!(
         "while `serve` runs, it pays {amount} at a random moment of each day (UTC) that begins with less than {below}. \
-         It has used {} of this month's {monthly}",
-        Dollars(stored.spent.in_month_of(now()).into())
+         It has used {} of this month's {monthly}{}",
+        Dollars(stored.spent.in_month_of(now()).into()),
+        held.unwrap_or_default()
     )
 }
 
@@ -128,9 +145,9 @@ pub(in crate::cli) async fn keep_topping_up(wallets: impl Iterator<Item = &Walle
 }
 
 async fn keep_attending(wallet: &Wallet) -> Infallible {
-    let mut last_failure = String::new();
+    let (mut last_failure, mut count) = (String::new(), Count::default());
     loop {
-        match attend(wallet).await {
+        match attend(wallet, &mut count).await {
             Ok(()) => last_failure.clear(),
             Err(cause)
                 if std::mem::replace(&mut last_failure, format!("{cause:#}")) != last_failure =>
@@ -147,20 +164,51 @@ async fn keep_attending(wallet: &Wallet) -> Infallible {
 
 /// Gateways can tell a deposit's first spend. If it came at once, the calls of an app that had run dry would follow it.
 fn hold_back(wallet: &Wallet, stored: &Stored) {
-    let held =
-        stored.held.as_ref().filter(|(_, until)| (now()..now() + LONGEST_HOLD).contains(until));
-    wallet.hold_back(held.and_then(|(code, _)| code.parse().ok()));
+    wallet.hold_back(held(stored).and_then(|(code, _)| code.parse().ok()));
 }
 
-async fn attend(wallet: &Wallet) -> Result<()> {
+fn held(stored: &Stored) -> Option<(&str, u64)> {
+    let (code, until) = stored.held.as_ref()?;
+    (now()..now() + LONGEST_HOLD).contains(until).then_some((code, *until))
+}
+
+/// The daily look at what other devices have spent. Gateways see it, so it comes at a random time before the moment.
+#[derive(Default)]
+struct Count {
+    /// The moment that it is for, and its own time until it has been made.
+    planned: Option<(u64, Option<u64>)>,
+}
+
+impl Count {
+    fn is_due(&mut self, moment: u64, now: u64) -> bool {
+        let draw = || Some(rand::random_range(moment / DAY * DAY..=moment));
+        let planned = self.planned.take().filter(|it| it.0 == moment);
+        let (_, time) = self.planned.insert(planned.unwrap_or_else(|| (moment, draw())));
+        time.take_if(|time| *time <= now).is_some()
+    }
+}
+
+/// An exact count takes a whole search, and so is made only if the day can turn on it.
+async fn count_other_devices(wallet: &Wallet, order: &Standing) -> Result<()> {
+    let Balance { balance, elsewhere, .. } = wallet.balance().await?;
+    if (balance.saturating_sub(elsewhere) + 1..=balance).contains(&order.below.nanos()) {
+        wallet.assume_copied().await?;
+        wallet.balance().await?;
+    }
+    Ok(())
+}
+
+async fn attend(wallet: &Wallet, count: &mut Count) -> Result<()> {
     let stored = Stored::load(wallet)?;
     hold_back(wallet, &stored);
-    if stored.standing.is_none() {
-        return Ok(());
+    let (Some(order), time) = (&stored.standing, now()) else { return Ok(()) };
+    if count.is_due(order.next, time) && time <= order.next + GRACE {
+        // Without it, this device's own figures decide.
+        let _ = count_other_devices(wallet, order).await;
     }
     // Of two processes, one gets the moment.
     let take = |it: &mut Stored| {
-        it.standing.as_mut().is_some_and(|it| it.take_moment(now(), &mut rand::rng()))
+        it.standing.as_mut().is_some_and(|it| it.take_moment(time, &mut rand::rng()))
     };
     let (true, stored @ Stored { standing: Some(_), .. }) = Stored::change(wallet, take)? else {
         return Ok(());
@@ -178,20 +226,49 @@ async fn attend(wallet: &Wallet) -> Result<()> {
         }
     }
     let checkout = Checkout::new(wallet.listing().await?, &stored, order.amount)?;
+    loop {
+        match pay(wallet, &checkout, order).await? {
+            Ending::Funded(amount) => {
+                say(&format!("the automatic top-up has deposited {amount}"));
+                return Ok(());
+            }
+            Ending::CodeIsSpoilt(cause) => anyhow::bail!(cause),
+            // Another copy has made this one: just now, or on a day that this copy knows nothing of.
+            Ending::NonceIsUsed if is_paid_today(wallet).await? => return Ok(()),
+            Ending::NonceIsUsed => {}
+        }
+    }
+}
+
+/// Makes the month's next payment, or finishes the last.
+async fn pay(wallet: &Wallet, checkout: &Checkout, order: &Standing) -> Result<Ending> {
     let (code, _) = Stored::code_for(wallet, Purpose::Automatic).await?;
-    let (is_admitted, _) = Stored::change(wallet, |it| {
+    let (is_admitted, Stored { spent, .. }) = Stored::change(wallet, |it| {
         it.spent.admit(order, format!("{} {code}", checkout.payer()), now())
     })?;
     ensure!(is_admitted, "it would pass this month's cap of {}", order.monthly);
     let held = (code.to_string(), now() + rand::random_range(0..LONGEST_HOLD));
     hold_back(wallet, &Stored::change(wallet, |it| it.held = Some(held))?.1);
-    let ending = checkout.pay(wallet, &code).await?;
-    Stored::forget(wallet, Purpose::Automatic)?;
-    match ending {
-        Ending::Funded(amount) => say(&format!("the automatic top-up has deposited {amount}")),
-        Ending::CodeIsSpoilt(cause) => anyhow::bail!(cause),
+    let nonce = Word(wallet.monthly_nonce(&spent.month, spent.before_last()));
+    let ending = checkout.pay(wallet, &code, nonce).await?;
+    if !matches!(ending, Ending::Funded(_)) {
+        hold_back(wallet, &Stored::change(wallet, |it| it.held = None)?.1);
     }
-    Ok(())
+    Stored::forget(wallet, Purpose::Automatic).map(|()| ending)
+}
+
+/// Whether a deposit has come today, or comes in the time that another copy's payment can take.
+async fn is_paid_today(wallet: &Wallet) -> Result<bool> {
+    let (midnight, until) = (now() / DAY * DAY * 1000, Instant::now() + 2 * VALID_FOR);
+    while Instant::now() < until {
+        wallet.find_deposits().await?;
+        if wallet.history().await?.iter().any(|it| it.event == Event::Deposit && it.at >= midnight)
+        {
+            return Ok(true);
+        }
+        tokio::time::sleep(6 * PERIOD).await;
+    }
+    Ok(false)
 }
 
 #[cfg(test)]
@@ -244,5 +321,29 @@ mod tests {
         assert_eq!([admit(1, 0), admit(1, 1), admit(2, 1), admit(3, 1)], [true, true, true, false]);
         assert_eq!([admit(2, 2), admit(3, 3), admit(4, 4)], [true, true, false]);
         assert!(!admit(4, 0), "the clock was put back");
+    }
+
+    #[test]
+    fn copies_sign_the_same_places_of_a_month_whatever_their_codes() {
+        let places = |codes: &[&str]| {
+            let mut spent = Spent::default();
+            let mut sign = |code: &&str| {
+                spent.admit(&order(), code.to_string(), START).then(|| spent.before_last())
+            };
+            Vec::from_iter(codes.iter().filter_map(&mut sign).map(|it| it / 1_000_000_000))
+        };
+        assert_eq!(places(&["a", "a", "b", "c"]), [0, 0, 5]);
+        assert_eq!(places(&["x", "y", "y", "z"]), [0, 5, 5]);
+    }
+
+    #[test]
+    fn other_devices_are_counted_once_a_day_and_no_later_than_the_moment() {
+        let mut count = Count::default();
+        for moment in (0..50).map(|day| START + day * DAY + 1000 * day) {
+            let day = moment / DAY * DAY;
+            let times =
+                Vec::from_iter((day - 100..=moment).filter(|now| count.is_due(moment, *now)));
+            assert!(matches!(times[..], [time] if time >= day), "{times:?}");
+        }
     }
 }
