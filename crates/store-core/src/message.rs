@@ -63,7 +63,7 @@ pub enum Request {
     /// A gateway's answer to a roll call, once the node has confirmed all that it had for it.
     Present {
         tag: Tag,
-        /// Whether the node now holds all that any process of this gateway has run or signed.
+        /// Whether the node now holds all that any process of this gateway has run or signed, at least in the shards that are shut.
         is_sure: bool,
     },
 }

@@ -10,6 +10,7 @@ use quietmeter_deploy::NodeRole;
 use quietmeter_shardmap::{Command, NodeId, ShardId, ShardMap};
 use quietmeter_store_client::{call_roll, inspect};
 use quietmeter_store_core::reopening::{Prospect, prospect};
+use quietmeter_transport::Role;
 
 use super::Operator;
 use crate::output::print;
@@ -79,11 +80,11 @@ impl Operator {
 
         let (count, all) = (commands.len(), map.shard_count());
         if count > 0 {
-            let mut doubts = self.drain_backlogs(&map, &survivors).await;
+            let since = window.map(|ago| asked - Duration::from_millis(ago));
+            let mut doubts = self.drain_backlogs(&map, &survivors, since).await?;
             doubts.extend(
                 has_only_copies.then(|| "only earlier copies of their disks are left".into()),
             );
-            let since = window.map(|ago| asked - Duration::from_millis(ago));
             let outlook = what_is_lost(&doubts, since);
             print(format!("{count} of {all} shards have lost too many disks. {outlook}"))?;
             ensure!(accepts_loss, "nothing changed: run this with --accept-loss to reopen them");
@@ -98,9 +99,18 @@ impl Operator {
     }
 
     /// S29: has every gateway hand its backlog to these nodes. Returns why they may still lack something.
-    async fn drain_backlogs(&self, map: &ShardMap, survivors: &BTreeSet<NodeId>) -> Vec<String> {
-        let gateways = self.cluster.topology.with_role(NodeRole::Gateway);
-        let gateways = Vec::from_iter(gateways.map(|gateway| &*gateway.name));
+    /// They have every call that ended before `since`.
+    async fn drain_backlogs(
+        &self,
+        map: &ShardMap,
+        survivors: &BTreeSet<NodeId>,
+        since: Option<SystemTime>,
+    ) -> Result<Vec<String>> {
+        let listed = self.cluster.topology.with_role(NodeRole::Gateway);
+        let former = self.former_gateways(since)?;
+        let gateways =
+            listed.map(|gateway| &*gateway.name).chain(former.iter().map(String::as_str));
+        let gateways = Vec::from_iter(gateways);
         let survivors = survivors.iter().filter_map(|id| map.node(*id));
         let rolls = survivors.map(|node| call_roll(&self.credentials, &node.spec, &gateways));
         let (mut absent, mut unsure) = (BTreeSet::new(), BTreeSet::new());
@@ -109,14 +119,32 @@ impl Operator {
             absent.extend(missing.map(|name| name.to_string()));
             unsure.extend(present.into_iter().filter(|(_, is_sure)| !is_sure).map(|it| it.0));
         }
-        let causes = [
+        let (retired, absent) = absent.into_iter().partition(|name| former.contains(name));
+        let causes: [(BTreeSet<_>, _); 3] = [
+            (retired, "left the topology, and may have had calls that no disk has"),
             (absent, "did not answer, and may hold calls that no disk has"),
             (unsure, "started or gave up some of a backlog too shortly before the loss"),
         ];
         let causes = causes.into_iter().filter(|(names, _)| !names.is_empty());
-        causes
+        Ok(causes
             .map(|(names, cause)| format!("{} {cause}", Vec::from_iter(names).join(", ")))
-            .collect()
+            .collect())
+    }
+
+    /// Those that have left the topology, and whose certificates the store may have taken after `since`.
+    fn former_gateways(&self, since: Option<SystemTime>) -> Result<Vec<String>> {
+        let revoked = self.credentials.revoked().list();
+        let mut holders = self.cluster.certificates()?;
+        holders.retain(|it| {
+            let revocation = revoked.iter().find(|revocation| revocation.covers(it));
+            let ended = revocation.map_or(it.expires, |revocation| revocation.through + 1);
+            it.identity.role == Role::Gateway
+                && !self.cluster.employs(&it.identity)
+                && since.is_none_or(|since| {
+                    since <= SystemTime::UNIX_EPOCH + Duration::from_secs(ended)
+                })
+        });
+        Ok(holders.into_iter().map(|it| it.identity.name).collect())
     }
 
     /// A restored ledger seats a shard only once most of its unbenched disks have shown a view (S15).

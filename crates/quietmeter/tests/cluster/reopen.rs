@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use anyhow::{Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use quietmeter::local::{self, Program, Shape};
-use quietmeter_deploy::NodeRole;
+use quietmeter_deploy::{Cluster, NodeRole};
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
 use quietmeter_store_client::call_roll;
 use quietmeter_wallet::{Request, Wallet};
@@ -173,6 +173,13 @@ async fn gateways_hand_over_what_no_disk_has_and_reopen_says_whether_all_have() 
     testbed.process(&names[0]).kill();
     let (_, said) = reopen(&testbed, &[]).await?;
     assert!(said.contains(&format!("may lose calls: {} did not answer", names[0])), "{said}");
+    let file = Cluster::topology_path(testbed.directory());
+    let (typed, mut topology) = (fs::read(&file)?, testbed.operator.cluster.topology.clone());
+    topology.nodes.retain(|node| *node.name != names[0]);
+    topology.write(&file)?;
+    let (_, said) = reopen(&testbed, &[]).await?;
+    assert!(said.contains(&format!("may lose calls: {} left the topology", names[0])), "{said}");
+    fs::write(file, typed)?;
     testbed.process(&names[0]).start()?;
     eventually("the new process owns up", async || {
         let (_, said) = reopen(&testbed, &[]).await?;

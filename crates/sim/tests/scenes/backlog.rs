@@ -1,13 +1,13 @@
 //! S29: what a gateway has run or signed reaches every seat, and it knows when it has not.
 
 use quietmeter_protocol::Money;
-use quietmeter_shardmap::{Command, NodeId, Restoration, ShardMap, Topology};
+use quietmeter_shardmap::{Command, NodeId, Restoration, ShardId, ShardMap, Topology};
 use quietmeter_store_core::limits::{
     BATCH_GAP, MAX_BACKLOG_BYTES, NOTICE_BYTES, PULL_IDLE, SWEPT_WITHIN,
 };
 use quietmeter_store_core::reopening::{Prospect, prospect};
 use quietmeter_store_core::{
-    Coordinator, Effect, Notice, Outcome, Permit, ReplicaAnswer, Reply, Request, Tick,
+    Coordinator, Effect, Noted, Notice, Outcome, Permit, ReplicaAnswer, Reply, Request, Tick,
 };
 
 use crate::stage::{A, B, Pid, SHARD, Stage, charged, posted, proof, slot};
@@ -221,4 +221,29 @@ fn a_backlog_outlasts_a_restore_that_lacks_its_node_and_renumbers_it() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(told), [NodeId(3)]);
+}
+
+#[test]
+fn notices_that_were_passed_over_cast_doubt_only_on_their_own_shards() {
+    for (healthy, is_sure) in [(SHARD, true), (ShardId(1), false)] {
+        let mut stage = Stage::with_shards(3, 0, 2);
+        let mut gateway = stage.gateway();
+        stage.run_with(&mut gateway, &ALL, WINDOW);
+        stage.sign(&mut gateway, 1);
+        stage.now += BATCH_GAP;
+        gateway.tick(stage.now);
+        for effect in Vec::from_iter(gateway.effects()) {
+            if let Effect::Send { to, request: Request::Notices { tag, .. }, .. } = effect {
+                let answer = ReplicaAnswer::Noted(Noted::PassedOver);
+                gateway.on_reply(stage.now, to, Reply { tag, view: 0, answer });
+            }
+        }
+        let pids = [stage.wipe(X), stage.wipe(Y), Z];
+        stage.talk(&pids, 1_000);
+        let shard = stage.map.shard(healthy).unwrap();
+        let (member, shards) =
+            (shard.seat_of(NodeId(0)).unwrap().member, vec![(healthy, shard.view_number)]);
+        stage.map.apply(&Command::CaughtUp { member, shards }).unwrap();
+        assert_eq!(stage.call_roll(&mut gateway, Z), is_sure);
+    }
 }

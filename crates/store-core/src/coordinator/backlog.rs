@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use quietmeter_shardmap::{NodeId, ShardMap};
+use quietmeter_shardmap::{NodeId, Shard, ShardId, ShardMap};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -51,12 +51,16 @@ struct Queue {
     /// No new batch leaves before this, unless it is full.
     rests_until: Tick,
     assurance: Assurance,
+    /// While it is not sure: the only shards in which the node may lack something, if that is known.
+    doubted: Option<FxHashSet<ShardId>>,
 }
 
 pub(super) struct Backlog {
     queues: BTreeMap<NodeId, Queue>,
     /// By name, those of nodes that a restored ledger has yet to learn of. They do not count in `bytes`.
     aside: BTreeMap<String, Queue>,
+    /// The shards that have no majority of voters, and so may be about to be reopened.
+    shut: FxHashSet<ShardId>,
     bytes: usize,
     /// Nothing is to be sent before this.
     pub due: Tick,
@@ -91,7 +95,24 @@ impl Batch {
 
 impl Queue {
     fn new() -> Self {
-        Self { batches: VecDeque::new(), bytes: 0, rests_until: 0, assurance: Assurance::Shaken }
+        let assurance = Assurance::Shaken;
+        Self { batches: VecDeque::new(), bytes: 0, rests_until: 0, assurance, doubted: None }
+    }
+
+    /// The node may lack something in `shards`, or with none in any.
+    fn doubt(&mut self, assurance: Assurance, shards: Option<&[ShardId]>) {
+        let was_sure = std::mem::replace(&mut self.assurance, assurance) == Assurance::Sure;
+        let earlier = if was_sure { Some(FxHashSet::default()) } else { self.doubted.take() };
+        self.doubted = earlier.zip(shards).map(|(mut all, more)| {
+            all.extend(more);
+            all
+        });
+    }
+
+    /// Beside a shut shard a node cannot copy all its peers, so a doubt from a seat elsewhere would last for good.
+    fn is_sure_of(&self, shut: &FxHashSet<ShardId>) -> bool {
+        self.assurance == Assurance::Sure
+            || !shut.is_empty() && self.doubted.as_ref().is_some_and(|it| it.is_disjoint(shut))
     }
 
     /// Sends what is due, and returns when to come back.
@@ -120,6 +141,11 @@ fn seated(map: &ShardMap) -> FxHashSet<NodeId> {
     map.all_shards().flat_map(|(_, shard)| shard.nodes()).collect()
 }
 
+fn shut(map: &ShardMap) -> FxHashSet<ShardId> {
+    let is_shut = |it: &Shard| it.seats.iter().filter(|seat| seat.votes()).count() < it.majority();
+    map.shards().filter(|(_, shard)| is_shut(shard)).map(|(id, _)| id).collect()
+}
+
 impl Backlog {
     pub fn new(seed: [u8; 32], map: &ShardMap) -> Self {
         let random = ChaCha12Rng::from_seed(blake3::derive_key("quietmeter backlog", &seed));
@@ -127,6 +153,7 @@ impl Backlog {
         Self {
             queues,
             aside: BTreeMap::new(),
+            shut: shut(map),
             bytes: 0,
             due: Tick::MAX,
             has_shaken: true,
@@ -151,8 +178,8 @@ impl Backlog {
         })
     }
 
-    fn shake(&mut self, node: NodeId) {
-        self.queue(node).assurance = Assurance::Shaken;
+    fn shake(&mut self, node: NodeId, shards: Option<&[ShardId]>) {
+        self.queue(node).doubt(Assurance::Shaken, shards);
         self.has_shaken = true;
     }
 
@@ -189,7 +216,7 @@ impl Backlog {
         let dropped = queue.batches.pop_front().expect("the longest queue has a batch");
         queue.bytes -= dropped.bytes;
         self.bytes -= dropped.bytes;
-        self.shake(node);
+        self.shake(node, None);
     }
 
     /// Even an empty queue gets a batch, whose confirmation says what the node has copied by now.
@@ -223,7 +250,11 @@ impl Backlog {
         let Some((sent, batch)) = under_way.find(|(sent, _)| sent.tag == tag) else { return };
         batch.is_confirmed = true;
         match (noted, queue.assurance) {
-            (Noted::PassedOver, _) => (queue.assurance, self.due) = (Assurance::Since(now), now),
+            (Noted::PassedOver, _) => {
+                let shards = Vec::from_iter(batch.notices.keys().map(|slot| slot.shard));
+                queue.doubt(Assurance::Since(now), Some(&shards));
+                self.due = now;
+            }
             (Noted::Synced { window: Some(window) }, Assurance::Since(since))
                 if since.saturating_add(window) <= sent.first =>
             {
@@ -235,7 +266,7 @@ impl Backlog {
             queue.bytes -= batch.bytes;
             self.bytes -= batch.bytes;
             if let Some(tag) = batch.roll_call {
-                let request = Request::Present { tag, is_sure: queue.assurance == Assurance::Sure };
+                let request = Request::Present { tag, is_sure: queue.is_sure_of(&self.shut) };
                 effects.push(Effect::Send { to: node, request, within: 0 });
             }
         }
@@ -247,11 +278,12 @@ impl Backlog {
     /// A seat's next holder gets nothing of its last one's queue, and reads that in its rejoin.
     pub fn on_map(&mut self, old: &ShardMap, new: &ShardMap) {
         self.follow_names(old, new);
+        self.shut = shut(new);
         for (id, shard) in new.shards() {
             for seat in &shard.seats {
                 let former = old.shard(id).and_then(|old| old.seat_of(seat.member.node));
                 if former.is_none_or(|former| former.seated != seat.seated) {
-                    self.shake(seat.member.node);
+                    self.shake(seat.member.node, Some(&[id]));
                 }
             }
         }
