@@ -12,7 +12,7 @@ use quietmeter_protocol::billing::{CLAIM_PATH, TOP_UP_PATH};
 use quietmeter_protocol::{DepositCode, Money};
 use quietmeter_transport::Door;
 use quietmeter_x402::{
-    PAYMENT_HEADER, REQUIRED_HEADER, RESPONSE_HEADER, Signed, Word, encode_header, units_of,
+    PAYMENT_HEADER, REQUIRED_HEADER, RESPONSE_HEADER, Signed, Terms, Word, encode_header, units_of,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
-use crate::record::Debt;
+use crate::record::{Debt, Id};
 use crate::till::{Answer, Offer, Refusal};
 use crate::{Node, limits};
 
@@ -104,18 +104,24 @@ async fn connection(socket: TcpStream, node: Arc<Node>) -> Option<()> {
 
 async fn route(node: &Arc<Node>, request: Request<Incoming>) -> Result<Reply, Reply> {
     let (head, body) = request.into_parts();
+    let mut ruled_out = None;
     let (code, offer) = match (&head.method, head.uri.path()) {
         (&Method::POST, TOP_UP_PATH) => {
             let TopUp { code, dollars } = read(body).await?;
-            let none = || refusal(404, "no_stablecoin", "this provider takes no stablecoin");
-            let terms = node.config.stablecoin.as_ref().ok_or_else(none)?.terms.clone();
             let signed = head
                 .headers
                 .get(PAYMENT_HEADER)
                 .map(|it| Signed::from_header(it.as_bytes()).map(Box::new));
             let signed =
                 signed.transpose().map_err(|it| invalid(format!("{PAYMENT_HEADER}: {it}")))?;
-            (code, Offer::Payment { terms, amount: amount(node, dollars.get())?, signed })
+            let amount: Money = dollars.get().trim_matches('"').parse().map_err(invalid)?;
+            match terms_for(node, amount) {
+                Ok(terms) => (code, Offer::Payment { terms, amount, signed }),
+                Err(refusal) => {
+                    ruled_out = Some(refusal);
+                    (code, Offer::Repeat(signed.map(|it| Id::of_order(&it.authorization))))
+                }
+            }
         }
         (&Method::POST, CLAIM_PATH) => {
             let Claim { code, gift } = read(body).await?;
@@ -128,7 +134,7 @@ async fn route(node: &Arc<Node>, request: Request<Incoming>) -> Result<Reply, Re
         }
     };
     let code = code.parse().map_err(|cause| invalid(format!("not a deposit code: {cause}")))?;
-    follow(node, code, &offer).await
+    follow(node, code, &offer, ruled_out).await
 }
 
 async fn read<T: DeserializeOwned>(body: Incoming) -> Result<T, Reply> {
@@ -139,19 +145,26 @@ async fn read<T: DeserializeOwned>(body: Incoming) -> Result<T, Reply> {
     serde_json::from_slice(&body.to_bytes()).map_err(invalid)
 }
 
-fn amount(node: &Node, json: &str) -> Result<Money, Reply> {
-    let amount: Money = json.trim_matches('"').parse().map_err(invalid)?;
+fn terms_for(node: &Node, amount: Money) -> Result<Terms, Reply> {
+    let none = || refusal(404, "no_stablecoin", "this provider takes no stablecoin");
+    let stablecoin = node.config.stablecoin.as_ref().ok_or_else(none)?;
     let [min, max] = node.config.deposits;
     if !(min..=max).contains(&amount) {
         return Err(invalid(format!("a deposit is from {min} to {max}")));
     }
     units_of(amount)
-        .map(|_| amount)
+        .map(|_| stablecoin.terms.clone())
         .ok_or_else(|| invalid("an amount has at most 6 decimal places"))
 }
 
-/// Makes the offer, and again whenever what held its code has ended.
-async fn follow(node: &Arc<Node>, code: DepositCode, offer: &Offer) -> Result<Reply, Reply> {
+/// Makes the offer, and again whenever what held its code has ended. The settings may have changed since it was first made,
+/// so what they have `ruled_out` is refused only once it is known to have taken nothing.
+async fn follow(
+    node: &Arc<Node>,
+    code: DepositCode,
+    offer: &Offer,
+    ruled_out: Option<Reply>,
+) -> Result<Reply, Reply> {
     let (deadline, mut transaction, mut has_begun) = (Instant::now() + limits::WAIT, None, false);
     let pending = || Reply { status: 202, body: json!({"status": "pending"}), header: None };
     loop {
@@ -178,6 +191,9 @@ async fn follow(node: &Arc<Node>, code: DepositCode, offer: &Offer) -> Result<Re
             Ok(Answer::Pending(progress)) => progress,
             Ok(Answer::Funded { amount, by_this_offer }) => {
                 return Ok(funded(offer, amount, by_this_offer, transaction));
+            }
+            Ok(Answer::Refused(Refusal::Unpaid(_))) if let Some(refusal) = ruled_out => {
+                return Err(refusal);
             }
             Ok(Answer::Refused(why)) => return Err(refused(node, offer, why)),
             Err(cause) => {
@@ -240,6 +256,8 @@ fn refused(node: &Node, offer: &Offer, why: Refusal) -> Reply {
             refusal(409, "owed", message)
         }
         (Refusal::Full, _) => busy(),
-        (Refusal::Unpaid(_), Offer::Gift(_)) => unreachable!("a gift needs no payment"),
+        (Refusal::Unpaid(_), _) => {
+            unreachable!("a gift needs no payment, and a repeat is ruled out")
+        }
     }
 }

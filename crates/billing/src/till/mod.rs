@@ -102,6 +102,8 @@ pub enum Offer {
         amount: Money,
         signed: Option<Box<Signed>>,
     },
+    /// A payment that the node's settings rule out now. It asks only how an earlier one stands.
+    Repeat(Option<Id>),
     Gift(Gift),
 }
 
@@ -161,6 +163,7 @@ impl Offer {
             Self::Payment { signed, .. } => {
                 signed.as_ref().map(|it| Id::of_order(&it.authorization))
             }
+            Self::Repeat(id) => *id,
             Self::Gift(gift) => Some(Id::of_gift(gift)),
         }
     }
@@ -187,7 +190,9 @@ impl<W: World, S: Shelf> Till<W, S> {
         // A stock client repeats with no signature, and would answer a 402 with another payment.
         let debt = match (offer, &known) {
             (_, Some(Record::Owed(debt))) => Some(debt.clone()),
-            (Offer::Payment { .. }, _) => self.book.lock().debt_of(code.commitment)?,
+            (Offer::Payment { .. } | Offer::Repeat(_), _) => {
+                self.book.lock().debt_of(code.commitment)?
+            }
             (Offer::Gift(_), _) => None,
         };
         let next = match (self.world.check(code, offer.id()).await?, offer, &known) {
@@ -208,7 +213,9 @@ impl<W: World, S: Shelf> Till<W, S> {
                 Ok(Record::Paid(Due { code, amount, source: Source::Gift { until } }))
             }
             (_, _, Some(_)) => Err(Refusal::Used),
-            (_, Offer::Payment { signed: None, .. }, None) => Err(Refusal::Unpaid(None)),
+            (_, Offer::Payment { signed: None, .. } | Offer::Repeat(_), None) => {
+                Err(Refusal::Unpaid(None))
+            }
             (_, Offer::Payment { terms, amount, signed: Some(signed) }, None) => {
                 let (amount, terms, signed) = (*amount, terms.clone(), Signed::clone(signed));
                 self.examine(Order { code, amount, terms, signed, unused_at: 0 }).await?
