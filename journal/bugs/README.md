@@ -15,6 +15,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A JSON-RPC answer that named its method was free](answer-that-names-its-method-is-free.md)
 - [An HTTP/2 backend that answers an upload and reads no more holds it for ten minutes](answered-upload-hangs.md)
 - [After 4,096 pruned epochs, an audit counted an ended generation's payouts again](audit-counts-lapsed-payouts.md)
+- [The audit's days counted voided payouts](audits-days-keep-voids.md)
 - [A second upgrade took true disks for outdated ones](back-then-upgrade-shuts-store.md)
 - [A backend's reload failed calls that it never read](backend-reload-fails-calls.md)
 - [A backend's comment ended a stream as if it were whole](backends-comment.md)
@@ -27,8 +28,10 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`balance` said `current` of purses that it had not asked about](balance-says-current-unasked.md)
 - [`balance` ties a wallet's first call to its deposit](balance-shows-first-ticket.md)
 - [The shipped balancer dropped paid replies and listed headers](balancer-drops-listed-header.md)
+- [`topup 5` paid USDC unasked](bare-topup-pays-usdc.md)
 - [A running call's ticket was called barred, and then charged](barred-ticket-is-charged-later.md)
 - [A batch of short prompts outgrew its reserve](batch-outgrows-its-reserve.md)
+- [The billing node hid three troubles](billing-node-hides-its-troubles.md)
 - [A ledger that had gone back moved money before it met a witness that knew](blank-witness-ends-the-hearing.md)
 - [A stalled log reader hung calls](blocked-stderr-hangs-calls.md)
 - [`balance` and `history` listed money twice, or blamed a copy](books-by-amounts.md)
@@ -36,12 +39,21 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A busy gateway forgot answers that were in flight](busy-gateway-forgets-answer.md)
 - [A backend that died during a long download was paid in full](backend-death-charges-long-download.md)
 - [A call that left just before an outage could not be collected](call-that-left-just-before-outage-cannot-be-collected.md)
+- [A changed limit called a payment invalid that had been taken](changed-limit-disowns-a-payment.md)
 - [A collected answer had the first try's JSON-RPC id](collected-answer-has-the-earlier-rpc-id.md)
 - [`connect()` sent OpenAI's SDK to another route](connect-sends-openais-sdk-to-another-route.md)
+- [A wallet and its copy each topped up](copied-wallet-tops-up-twice.md)
 - [A date that was put right lost a paid answer](corrected-date-loses-answer-and-pays-twice.md)
 - [A dead gateway's many calls were refunded late](many-orphans-are-refunded-late.md)
 - [An overloaded store served nothing](overloaded-store-serves-nothing.md)
 - [A rush of long prompts stopped a gateway for good](rush-of-long-prompts.md)
+- [`status` missed an interrupted rotation](interrupted-rotation-is-unseen.md)
+- [The leader's clock alone turned the sealing key](leaders-clock-turns-sealing-key.md)
+- [A lost deposit could not be sent again](lost-deposit-has-expired.md)
+- [Another device's spending brought no top-up](other-devices-bring-no-top-up.md)
+- [A power cut hid lost deposits](power-cut-hides-lost-deposits.md)
+- [`reopen` called a loss lossless, and no loss a possible one](reopen-forgets-retired-gateway.md)
+- [A silent store node counted as upgraded](silent-store-counts-as-upgraded.md)
 - [A busy gateway threw paid images away, and charged for them](slow-line-at-peak-loses-charged-images.md)
 - [A full gateway dropped bytes that were still on their way](full-gateway-drops-bytes-on-their-way.md)
 - [A full disk made a paused download cost its price](full-gateway-disk-charges-paused-download.md)
@@ -488,6 +500,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The web wallet stated what it did not know, and took fees in silence](web-wallet-states-wrong-figures.md)
 - [`withdraw` took only a part, or gave a false reason for failing](withdraw-all.md)
 - [A paid answer could not be collected once its model was withdrawn](withdrawn-model-strands-paid-answer.md)
+- [`words` showed one wallet of several](words-show-one-wallet.md)
 - [Lists of names mistook work for errors, and errors for work](work-after-error-is-free.md)
 - [One node's wrong date went into the ledger for good](wrong-clock-sets-dates.md)
 - [A test killed a proxy before its download was settled](repeat-is-refused-twice.md)

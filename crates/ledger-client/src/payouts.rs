@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use quietmeter_ledger_core::payouts::{
     Fate, IfOpen, Pause, PayoutSetting, Tellings, Unpaid, Verdict, Voids, VoucherRefusal,
 };
 use quietmeter_protocol::{Epoch, Generation, Money, PaidTo, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{BATCH, BETWEEN_COPIES, COPIED_REDEMPTIONS};
+use crate::client::attempt;
+use crate::limits::{ATTEMPT, BATCH, BETWEEN_COPIES, COPIED_REDEMPTIONS};
 use crate::message::{Request, Retired, Success};
 use crate::{Error, LedgerClient};
 
@@ -44,6 +47,8 @@ pub enum PayoutQuestion {
     ReturnOf(Unpaid, IfOpen, Epoch),
     /// As `Replay`, for redemptions that are known to have taken effect.
     Confirm(Vec<Voucher>),
+    /// A node of 0.5.0 ends the link at this.
+    VoidedByEpoch,
 }
 
 /// Variants are only ever added, at the end.
@@ -62,6 +67,8 @@ pub enum PayoutAnswer {
     Told(Tellings, u64),
     /// To `Return`: ask `ReturnOf`.
     Undated,
+    /// In nano-dollars.
+    VoidedByEpoch(BTreeMap<Epoch, u128>),
 }
 
 /// What a void does if the payout may be too old for its money to return. A voucher does not show its age.
@@ -247,6 +254,20 @@ impl LedgerClient {
             PayoutAnswer::Voids(voids, in_doubt) => Ok((voids, in_doubt)),
             _ => Err(Error::Mismatch),
         }
+    }
+
+    /// When voids were made, if any node answers that.
+    pub async fn voided_by_epoch(&self) -> BTreeMap<Epoch, u128> {
+        let nodes = self.members.connections();
+        let request = Request::Payouts(PayoutQuestion::VoidedByEpoch);
+        let mut answers =
+            FuturesUnordered::from_iter(nodes.iter().map(|it| attempt(it, &request, ATTEMPT)));
+        while let Some(answer) = answers.next().await {
+            if let Ok(Success::Payouts(PayoutAnswer::VoidedByEpoch(known))) = answer {
+                return known;
+            }
+        }
+        BTreeMap::new()
     }
 
     /// What [`redeem`](Self::redeem) would say, with nothing changed. Operator or billing only.

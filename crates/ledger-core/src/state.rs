@@ -233,6 +233,10 @@ pub struct Added {
     /// The largest tree that the last restore knew of and could not reach.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) missed: Option<(u64, Root)>,
+    /// Nano-dollars of payouts that were voided within their generation, by the epoch of the void. It has only the last
+    /// epochs, and lacks what an earlier release applied or a restore took from the keepers.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub voided: BTreeMap<Epoch, u128>,
     /// For each revoked name that has called since, when its newest certificate was issued.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub reissued: BTreeMap<String, u64>,
@@ -563,7 +567,16 @@ impl State {
                     self.added.payout_settings += 1;
                 }
                 let now = self.now();
-                return self.added.payouts.apply(entry, now, &mut stubs).map(Outcome::Payouts);
+                let voided = |it: &Payouts| it.voids.amounts.get(&now.generation).copied();
+                let before = voided(&self.added.payouts).unwrap_or(0);
+                let verdicts = self.added.payouts.apply(entry, now, &mut stubs)?;
+                if let Some(after) = voided(&self.added.payouts).filter(|it| *it > before) {
+                    *self.added.voided.entry(now.epoch).or_default() += after - before;
+                    if self.added.voided.len() > DATES {
+                        self.added.voided.pop_first();
+                    }
+                }
+                return Ok(Outcome::Payouts(verdicts));
             }
             Change::DiskMarks(reports) => {
                 reports.iter().for_each(|report| self.added.marks.record(&self.map, report))

@@ -91,7 +91,7 @@ impl Replica {
         if !self.keepers.can_keep(&self.applied().state) {
             return Err(unavailable(
                 "this needs the store nodes running the new release, and the keepers' copies of the \
-                 deposits: upgrade the store nodes, and wait",
+                 deposits: upgrade and start each store node or drain it, and wait",
             ));
         }
         self.write(Change::Upgrade(FORMAT)).await?;

@@ -18,6 +18,9 @@ use crate::milestone::Milestone;
 use crate::payouts::Tally;
 use crate::state::{AppendLeaves, Leaves, State};
 
+/// The size of a lost tree that nobody remembers. No other reaches it.
+const UNKNOWN: u64 = u64::MAX;
+
 /// Stands for the first so many deposits, with their payments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
@@ -67,7 +70,7 @@ impl Record {
     ) -> Option<Milestone> {
         let waits = summary.lost_in == Some(notices.schedule().of(self.milestone.head.epoch));
         // 0.5.0 did not note what it had lost.
-        let missed = self.missed.unwrap_or((u64::MAX, summary.digest.root));
+        let missed = self.missed.unwrap_or((UNKNOWN, summary.digest.root));
         waits.then(|| self.milestone.clone().with_tree(missed))
     }
 
@@ -120,6 +123,13 @@ impl State {
                      rotate --now`, and have billing send again every deposit since the backup."
                 .into(),
         })
+    }
+
+    /// The epoch from which a code's lifetime counts, if it was `opened` then. That of a code whose deposit may have been
+    /// lost begins again with the rotation, since billing can repeat it only after that.
+    pub fn life_begins(&self, opened: Epoch) -> Epoch {
+        let rotated = self.added.lost_in.and_then(|it| self.added.schedule.first_epoch(it + 1));
+        rotated.filter(|it| *it <= self.head().epoch).map_or(opened, |it| it.max(opened))
     }
 
     /// Returns whether the page was wanted. Nobody is told of it until all of `source` has come.

@@ -406,9 +406,7 @@ fn a_newer_backup_brings_back_what_a_restore_has_lost_and_only_all_of_it_ends_th
     let lost = newer.with(&[3]);
     for is_noticed in [true, false] {
         let (mut last, mut hearing) = (older.restored(2), Hearing::default());
-        if is_noticed {
-            hearing.witness(&Milestone::of(&lost.0));
-        }
+        hearing.witness(&Milestone::of(if is_noticed { &lost.0 } else { &older.0 }));
         last.end(&hearing, &older.record(), true);
         for (history, (file, has)) in
             (3..).zip([(&older, &older), (&newer, &newer), (&older, &newer), (&lost, &lost)])

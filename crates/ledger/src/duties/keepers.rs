@@ -14,7 +14,7 @@ use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_core::keeping::{DEPOSITS_SINCE, Entry, Hearing, Keeper, Ruling, Wait};
 use quietmeter_ledger_core::map::MapGate;
 use quietmeter_ledger_core::state::{Change, State};
-use quietmeter_shardmap::majority;
+use quietmeter_shardmap::{Duty, majority};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -52,14 +52,16 @@ impl Keepers {
     }
 
     /// Whether the ledger can depend on keepers that hold the deposits, with no pause for their copies (D10).
-    /// Any store node that runs may be given a keeper's seat.
+    /// Any store node may be given a keeper's seat, and a silent one may come back on the release that it left with.
     pub fn can_keep(&self, state: &State) -> bool {
         let (callers, seats) = (self.callers.lock(), state.seats());
         let has_copied = |name: &String| {
             let held = callers.get(name).and_then(|(_, deposits)| *deposits);
             held.is_some_and(|held| held.saturating_add(ROWS_PER_PAGE) >= state.frontier.size())
         };
-        callers.values().all(|(_, deposits)| deposits.is_some())
+        let mut serving = state.map.nodes().filter(|(_, node)| node.duty == Duty::Serving);
+        serving.all(|(_, node)| callers.contains_key(&node.spec.name))
+            && callers.values().all(|(_, deposits)| deposits.is_some())
             && seats.iter().filter(|(name, _)| has_copied(name)).count() >= majority(seats.len())
             && seats.iter().all(|(name, _)| has_copied(name) || !callers.contains_key(name))
     }

@@ -17,6 +17,7 @@ use quietmeter_ledger_core::state::{Change, State};
 use quietmeter_seal::{
     KeyRing, RingReceiver, RingRequest, WrappedRing, key_period, last_epoch_of_key,
 };
+use quietmeter_shardmap::majority;
 use tokio::time::sleep;
 
 use crate::limits::{PEER_POLL, RETRY, TOUCH_LASTS};
@@ -126,6 +127,31 @@ async fn copy_keys(node: &Node, replica: &Replica) {
     }
 }
 
+/// One clock that jumps or races would otherwise turn the keys until relays and wallets refuse them.
+async fn is_old_to_a_majority(
+    node: &Node,
+    replica: &Replica,
+    ring: &KeyRing,
+    period: Duration,
+) -> bool {
+    // Each node has counted since it first had the ring. It says so only to an asker that lacks it.
+    let (request, receiver) = RingRequest::new(None);
+    let (request, members) = (PeerRequest::SealingKeys(request), replica.members());
+    let (mut answers, mut old) = (node.peers.poll(members.clone(), &request, PEER_POLL), 1);
+    while old < majority(members.len()) {
+        match answers.next().await {
+            Some((_, PeerAnswer::SealingKeys(Some((theirs, age))))) => {
+                let is_same =
+                    receiver.open(theirs).is_some_and(|it| it.fingerprint() == ring.fingerprint());
+                old += usize::from(is_same && age >= period);
+            }
+            Some(_) => {}
+            None => return false,
+        }
+    }
+    true
+}
+
 /// Copies newer keys from the other nodes, and on the leader turns them once a period.
 pub async fn keep_keys(node: &Node, replica: &Replica) {
     let (head_key, period) = (&node.config.head_key, key_period(&node.config.deployment));
@@ -140,10 +166,14 @@ pub async fn keep_keys(node: &Node, replica: &Replica) {
         let is_noted = |state: &State| state.added.sealing_keys.is_some();
         // Epochs that were cut short must not outrun a key, or wallets would refuse it.
         let epoch = replica.applied().state.head().epoch;
-        let is_due = |(ring, since): &(KeyRing, Instant)| {
-            since.elapsed() >= period || ring.current().last_epoch() <= epoch
+        let is_due = match &held {
+            Some((ring, _)) if ring.current().last_epoch() <= epoch => true,
+            Some((ring, since)) if since.elapsed() >= period && replica.raft.is_leader() => {
+                is_old_to_a_majority(node, replica, ring, period).await
+            }
+            held => held.is_none(),
         };
-        if held.as_ref().is_none_or(is_due)
+        if is_due
             && replica.raft.is_leader()
             && let Ok(applied) = replica.current().await
             && (held.is_some() || !may_come_back || !can_come_back(&applied.state))

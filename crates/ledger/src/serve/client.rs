@@ -97,7 +97,10 @@ fn only_reads(request: &Request) -> bool {
     match request {
         Request::OfferNotices(chain) => *chain == Chain::default(),
         Request::Payouts(question) => {
-            matches!(question, PayoutQuestion::Status | PayoutQuestion::Voids)
+            matches!(
+                question,
+                PayoutQuestion::Status | PayoutQuestion::Voids | PayoutQuestion::VoidedByEpoch
+            )
         }
         Request::Keeper(question) => matches!(question, KeeperQuestion::Wait),
         Request::Phase | Request::Members | Request::Status | Request::Presences => true,

@@ -22,9 +22,10 @@ pub async fn deposit(
     }
     knows_epoch(&node.replica()?.applied().state)?;
     let refusals = screen(node, orders).await?;
+    let applied = node.replica()?.applied();
     let offer = |Order { deposit: Deposit { code, amount }, payment }: &Order| {
         let leaf = Leaf { commitment: code.commitment, amount: *amount };
-        (Offer { leaf, opened: code.opened }, *payment)
+        (Offer { leaf, opened: applied.state.life_begins(code.opened) }, *payment)
     };
     let passed = orders.iter().zip(&refusals).filter(|(_, refusal)| refusal.is_none());
     let change = Change::deposit(passed.map(|(order, _)| offer(order)).collect());

@@ -33,7 +33,7 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
         Check(_) | Redeem(_) | Replay(_) | Confirm(_) | Void(..) | ReplayVoids(_) | Voids => {
             matches!(role, Role::Billing | Role::Operator)
         }
-        Set(_) | Backup(_) => role == Role::Operator,
+        Set(_) | Backup(_) | VoidedByEpoch => role == Role::Operator,
     }
 }
 
@@ -75,6 +75,9 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
             let state = &node.replica()?.agreed().await?.state;
             let payouts = &state.added.payouts;
             PayoutAnswer::Voids(payouts.voids.clone(), payouts.may_lack_voids(state.now()))
+        }
+        PayoutQuestion::VoidedByEpoch => {
+            PayoutAnswer::VoidedByEpoch(node.replica()?.agreed().await?.state.added.voided.clone())
         }
         PayoutQuestion::Check(voucher) => {
             PayoutAnswer::Vouchers(vec![check(node, &voucher).await?])

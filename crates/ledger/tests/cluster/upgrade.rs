@@ -373,6 +373,9 @@ async fn the_format_rises_only_once_no_store_node_is_older_and_the_keepers_have_
         _ = older => {}
         () = beside_it => {}
     }
+    // The ledger has forgotten it by then.
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    assert!(can_be_read_by_the_release_before(&cluster).await, "a silent node passes for upgraded");
     cluster.start_keeper(2);
     until("the upgrade", async || !can_be_read_by_the_release_before(&cluster).await).await;
     assert!(rows_of(&cluster.keepers[2]).len() >= (count - ROWS_PER_PAGE) as usize * ROW_BYTES);

@@ -1,5 +1,5 @@
 //! What the operator's directory remembers for a restored ledger, whose backup may be older than the last
-//! setting of payouts or a failed audit.
+//! setting of payouts or a failed audit, and for a rotation that never reached the ledger.
 //!
 //! Another copy of the directory may have been used since. So these notes only ever make things stricter.
 
@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use quietmeter_deploy::files;
 use quietmeter_ledger_client::{Pause, PayoutSetting, Routine};
-use quietmeter_protocol::Money;
+use quietmeter_protocol::{Generation, Money};
 use quietmeter_transport::Role;
 
 use super::Operator;
@@ -19,8 +19,20 @@ use crate::output::note;
 const DAILY_LIMIT: &str = "daily-limit";
 /// Empty. It is there from a failed audit until one passes.
 const AUDIT_FAILED: &str = "audit-failed";
+/// JSON: the last generation whose seed was out when `rotate --now` began.
+const STOLEN_KEY: &str = "stolen-key";
 
 impl Operator {
+    /// Before anything slow, so that `status` can tell of a rotation that was interrupted at any moment.
+    pub(super) fn remember_stolen_key(&self) -> Result<()> {
+        let generation = self.cluster.may_be_out(&Default::default())?;
+        files::write(&self.precaution(STOLEN_KEY), generation.to_string())
+    }
+
+    pub(super) fn stolen_key(&self) -> Option<Generation> {
+        files::read_json(&self.precaution(STOLEN_KEY)).ok()
+    }
+
     /// `None` if payouts were turned off. The ledger has the setting even if this fails.
     pub(super) fn remember_daily_limit(&self, limit: Option<Money>) {
         let json = serde_json::to_vec(&limit).expect("it is plain data");

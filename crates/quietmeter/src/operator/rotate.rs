@@ -58,6 +58,9 @@ impl Operator {
     /// Generations are announced one ahead, so the way to notes, or to another design of them, leads
     /// through one more of the old kind. This goes on from there, if that has begun.
     pub async fn rotate(&self, at_once: bool) -> Result<Rotation> {
+        if at_once {
+            self.remember_stolen_key()?;
+        }
         loop {
             let rotation = self.switch(at_once).await?;
             if !(rotation.has_begun && rotation.is_outdated) {
@@ -228,10 +231,11 @@ impl Operator {
 }
 
 /// What `status` says of a `rotate` that has stopped between handing a seed out and setting its switch. One with
-/// `at_once` may have got as far as a generation whose seed the thief has.
-pub(super) fn unfinished(notices: &Notices) -> Option<Concern> {
+/// `at_once` may have got as far as a generation whose seed the thief has, or not even to that: `stolen` is the last
+/// such generation that this directory has noted.
+pub(super) fn unfinished(notices: &Notices, stolen: Option<Generation>) -> Option<Concern> {
     // A generation is announced when the seed before it is handed out.
-    let wanted = notices.announced().saturating_sub(1);
+    let wanted = notices.announced().saturating_sub(1).max(stolen.map_or(0, |it| it + 1));
     let problem = format!("a rotation is unfinished: no switch to generation {wanted} is set");
     let advice = "Run `quietmeter rotate` again. After a theft add `--now`, since the thief may \
                   have the present key.";

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use quietmeter_deploy::{Name, Node, NodeRole};
-use quietmeter_ledger_client::{Phase, Presences, Status as Reported, Wait};
+use quietmeter_ledger_client::{Pause, Phase, Presences, Status as Reported, Wait};
 use quietmeter_protocol::{Chain, DeploymentId, Epoch, Generation, Height, Root, Scheme};
 use quietmeter_shardmap::{Concern, Duty, Severity};
 use serde::Serialize;
@@ -145,6 +145,14 @@ impl Operator {
         attention.extend(node_concerns(&nodes, map.is_some()));
         attention.extend(reported.iter().flat_map(|reported| reported.concerns()));
         attention.extend(reported.iter().flat_map(|it| members::concerns(topology, it)));
+        if reported.is_some()
+            && ledger.payouts().await.is_ok_and(|it| it.pause == Some(Pause::Restored))
+        {
+            attention.push(note(
+                "payouts are paused since the keepers' lists were lost, and the newest deposits may be missing too".into(),
+                "If the ledger was restored, follow \"If deposits are lost\" in docs/recover.md before you resume.",
+            ));
+        }
         let head = reported.as_ref().map(|reported| reported.head);
         let (unaware, processes, lagging) =
             tokio::join!(self.unaware_stores(map), ledger.gateway_processes(), async {
@@ -155,7 +163,9 @@ impl Operator {
         attention.extend(lagging);
         attention.extend(clones(&processes));
         let notices = chain.ok().and_then(|chain| chain.verify(&self.cluster.deployment).ok());
-        attention.extend(notices.as_ref().and_then(super::rotate::unfinished));
+        attention.extend(
+            notices.as_ref().and_then(|it| super::rotate::unfinished(it, self.stolen_key())),
+        );
         let known = notices.as_ref().zip(head).map(|(it, head)| (it.schedule(), head.epoch));
         if let Some((schedule, epoch)) = known {
             // It fails only if the certificates cannot be read, which has been noted above.

@@ -54,6 +54,8 @@ pub async fn add_up(testbed: &Testbed, wallet: &Wallet) -> Result<u64> {
     let (balance, audit) = (wallet.balance().await?, testbed.operator.audit().await?);
     audit.check()?;
     assert_eq!((balance.pending, u128::from(balance.withdrawn)), (0, audit.paid_out));
+    let days = |sum: fn(&_) -> u128| audit.epochs.values().map(sum).sum::<u128>();
+    assert_eq!(days(|it| it.paid_out) - days(|it| it.returned), audit.paid_out);
     let held = u128::from(balance.balance + balance.expired);
     assert_eq!(held + audit.charged + audit.paid_out, audit.deposited);
     let net = wallet.history().await?.into_iter().map(|entry| match entry.event {
@@ -67,7 +69,11 @@ pub async fn add_up(testbed: &Testbed, wallet: &Wallet) -> Result<u64> {
 /// As [`restore_ledger`], where every keeper's list is lost too, and the operator vouches for that.
 pub async fn restore_without_lists(testbed: &mut Testbed, backup: &str) -> Result<()> {
     start_without_lists(testbed, backup).await?;
-    testbed.until_healthy().await.map(drop)
+    testbed.until_healthy().await?;
+    // No gateway has outlasted the ledger, so none can show it what it lacks.
+    let said = operator(testbed, &["status"]).await?;
+    assert!(said.contains("the newest deposits may be missing"), "{said}");
+    Ok(())
 }
 
 /// The same, with no wait for the cluster's health.

@@ -45,6 +45,11 @@ async fn a_planned_switch_waits_for_every_seed_and_an_emergency_passes_a_seed_th
     let said = quietmeter(&testbed, &["status"]).await?;
     assert!(said.contains("generation  0 (the next begins with epoch 2)"), "{said}");
 
+    // It has not got as far as the ledger, as if it had been interrupted.
+    failure_without(&testbed, "secrets", &["rotate", "--now"]).await?;
+    let said = quietmeter(&testbed, &["status"]).await?;
+    assert!(said.contains("! a rotation is unfinished: no switch to generation 2"), "{said}");
+
     // A gateway that is stolen now has the seed of generation 1 too.
     assert_eq!(seeds(&testbed, "gateway-0")?, 2);
     let said = quietmeter(&testbed, &["rotate", "--now"]).await?;
