@@ -25,6 +25,8 @@ Bytes wait in three places, and each can now move to a nameless file, under a ke
 - A paid reply waits ten minutes for memory. If one has waited 5 s, memory and disk are both full, so new calls of its API and model are refused unspent.
 - An HTTP/2 backend may send 32 KiB of a reply until the gateway first reads it, where it had 256 KiB.
 - A running call, or a row with unsent bytes, keeps its ten minutes at a full gateway too.
+- An answer that has all come, and whose caller has been away for 30 s, is taken into its row whatever its allowance, and so is parked. Such rows may overdraw an eighth of `memory` together.
+  Without that, hundreds of rows each held a part of an answer and none could end, so after ten minutes all were charged with their rest in a file that no repeat can reach.
 - The free disk is measured at each write. Spills take up to four times `memory`, and so do rows' files, but neither over a quarter of what is free.
 
 ## Options
@@ -42,6 +44,7 @@ Bytes wait in three places, and each can now move to a nameless file, under a ke
 
 - The first form let every waiting reply read ahead at once. Each holds two or three blocks while it does, which for 3,000 is more than a small gateway has. Now 16 do, and a reply's last short block goes to the disk too.
 - A stop used to meter only what the sockets held. With a spill, a caller could have had 128 MiB of a model's work done and paid for none. A stop now meters the spill.
+- A stop counted as the gateway's fault once a resume had asked for bytes that were dropped. But a busy gateway drops a slow feed's old events by design, so anyone could have asked for those and had the feed free. It now counts only where a cellar was due and the disk had failed.
 - The cellar's writer was started on whichever thread touched the row. One of those signs tickets and has no runtime, and a test found its panic.
 
 ## Results
@@ -62,5 +65,5 @@ The last is [still over its memory](bugs/waiting-replies-outgrow-gateways-memory
 
 - Nothing is written while memory is ample and callers read. Under pressure, a long answer is encrypted and written up to three times, with no sync.
 - An HTTP/2 reply of over 32 KiB waits one more round trip to its backend, and a stream of over 16 KiB sends one more frame.
-- A whole reply of over 128 KiB is copied once more. A row takes 20 bytes more.
+- A whole reply of over 128 KiB is copied once more. A row takes 30 bytes more.
 - Each waiting long answer can hold two open files.

@@ -10,4 +10,4 @@ Script: `closed-line-makes-broken-download-cost-its-price`. Found by a model tha
 
 **Test.** `a_download_whose_caller_has_closed_its_line_is_not_charged_before_its_end`.
 
-**Cost.** A killed wallet's download holds its reserve for ten minutes, unless the wallet stops it. A proxy of 0.5.0 has lost the token, so its repeats get a 503 until then.
+**Cost.** A killed wallet's download holds its reserve for ten minutes, unless the wallet stops it or it can be parked whole. A proxy of 0.5.0 has lost the token, so its repeats get a 503 until then.

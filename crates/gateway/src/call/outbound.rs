@@ -59,6 +59,11 @@ impl Outbound {
         }
     }
 
+    /// How many bytes follow the part that was given last.
+    pub fn rest(&self) -> usize {
+        self.length.saturating_sub(self.next * BLOCK_BYTES)
+    }
+
     /// Runs while a part waits for its caller. Dropping the future loses nothing.
     pub async fn bide(&mut self, budget: &Arc<Budget>, space: Option<&Space>) -> Infallible {
         if let (Lying::Here(body), Some(space)) = (&self.lying, space) {

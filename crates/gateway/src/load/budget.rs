@@ -6,6 +6,8 @@ use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
+
 pub use self::jams::Jam;
 use self::jams::Jams;
 use super::holder::Holder;
@@ -18,13 +20,23 @@ pub struct Budget {
     /// That of the whole process.
     memory: usize,
     pub jams: Jams,
+    /// The bytes that rows may [take beyond their allowance](crate::rows::FirstLink::take_the_rest).
+    pub overdraft: Arc<Semaphore>,
 }
 
 impl Budget {
     /// `memory` is for the whole process.
     pub fn new(memory: usize, connections: usize, threads: usize) -> Arc<Self> {
         let shared = quietmeter_budget::Budget::new("gateway", memory, connections);
-        Arc::new(Self { shared, sources: Sources::new(threads), memory, jams: Jams::default() })
+        let overdraft =
+            Semaphore::new((memory / 8).clamp(limits::PARKED_BYTES, Semaphore::MAX_PERMITS)).into();
+        Arc::new(Self {
+            shared,
+            sources: Sources::new(threads),
+            memory,
+            jams: Jams::default(),
+            overdraft,
+        })
     }
 
     /// Counts a new connection, which takes `bytes` for as long as it is open.

@@ -10,6 +10,7 @@ use futures_util::FutureExt;
 use quietmeter_mux::Span;
 use quietmeter_protocol::{RESUME_TIME, RefundTicket, Resume, STALL_TIME};
 use quietmeter_seal::Folded;
+use tokio::sync::Semaphore;
 
 use super::Rows;
 use super::deed::Head;
@@ -119,6 +120,16 @@ impl FirstLink {
         self.entry.until(|row| row.is_deserted().then_some(()))
     }
 
+    /// For a call that waits with the last `bytes` of its answer. If its caller stays away for half a minute, the row
+    /// takes them all, as soon as `room` allows. It is then parked, and so outlasts its ten minutes (A12).
+    pub async fn take_the_rest(&self, bytes: usize, room: &Arc<Semaphore>) {
+        if !self.entry.is_overdrawn() {
+            self.entry.until(|row| row.should_take_its_rest(bytes).then_some(())).await;
+            let room = room.clone().acquire_many_owned(bytes as u32).await;
+            self.entry.overdraw(room.expect("it is never closed"));
+        }
+    }
+
     fn is_lost(&self) -> impl Future<Output = ()> {
         self.entry.until(|row| (!row.is_held_by(self.turn)).then_some(()))
     }
@@ -139,11 +150,7 @@ impl FirstLink {
     async fn keep_for_another(&self, piece: &[u8], holder: &Holder) -> Result<(), Fault> {
         let (entry, _stall) = (&self.entry, holder.stall());
         while !self.try_keep_for_another(piece) {
-            let has_room = |row: &Row| match row.is_closed() {
-                true => Some(Err(Fault::Closed)),
-                false => row.has_room(entry.allowance(row)).then_some(Ok(())),
-            };
-            entry.until(has_room).await?;
+            entry.until_there_is_room().await.then_some(()).ok_or(Fault::Closed)?;
         }
         Ok(())
     }

@@ -556,6 +556,12 @@ impl Row {
         self.is_overdue && self.word.1 == Word::Left
     }
 
+    /// Whether its call's last bytes, of which there are so many, should now be taken in so that it can be parked whole.
+    pub fn should_take_its_rest(&self, bytes: usize) -> bool {
+        let unconfirmed = self.tail.kept().end - self.kept().start.max(self.confirmed);
+        self.is_overdue && !self.is_closed() && unconfirmed + bytes as u64 <= PARKED_BYTES as u64
+    }
+
     pub fn set_overdue(&mut self) {
         self.is_overdue = true;
     }
@@ -647,9 +653,11 @@ impl Row {
         if is_newest && is_broken_there {
             self.word.1 = Word::Arrived;
         }
+        // Only where a cellar was due. Anyone can ask for the old events of a slow feed, which would then be free.
         self.has_failed_a_resume |= is_newest
-            && offset < kept.start
-            && self.sent.saturating_sub(offset) <= TAIL_BYTES as u64 / 8 * 7;
+            && (self.sent.saturating_sub(TAIL_BYTES as u64 / 8 * 7)..kept.start).contains(&offset)
+            && self.cellar.state == State::Shut
+            && self.owed() == OWED_TAIL_BYTES.end;
         // A copy that was parked before its settlement lacks the lines that came with its ticket.
         let is_past_a_copy = offset > kept.end && matches!(self.ticket, Some(None));
         if self.is_closed()

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use quietmeter_protocol::Token;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::cellar::State;
 use super::deed::Deed;
@@ -81,6 +82,8 @@ pub struct Entry {
 struct Shared {
     row: Row,
     cellar: Option<Arc<Blocks>>,
+    /// The room in which it takes all the rest of its answer, whatever its allowance.
+    overdraft: Option<Box<OwnedSemaphorePermit>>,
     call: Option<Waker>,
     reader: Option<Waker>,
     /// That of a reader who waits for the body, and holds none of it.
@@ -148,6 +151,7 @@ impl Table {
         let shared = Shared {
             row,
             cellar: None,
+            overdraft: None,
             call: None,
             reader: None,
             tap: Weak::new(),
@@ -435,9 +439,10 @@ impl Entry {
     pub fn pass_on(self: &Arc<Self>, piece: &[u8]) -> bool {
         let shared = &mut *self.shared.lock();
         self.lower_if_due(shared);
+        let has_room = self.has_room(shared);
         let Shared { row, reader, tap, .. } = shared;
         let allowance = self.allowance(row);
-        if row.is_closed() || !row.has_room(allowance) {
+        if row.is_closed() || !has_room {
             return false;
         }
         let tap = tap.upgrade().filter(|tap| row.is_caught_up_by(tap.turn));
@@ -446,6 +451,32 @@ impl Entry {
             reader.take().into_iter().for_each(Waker::wake);
         }
         true
+    }
+
+    fn has_room(&self, Shared { row, overdraft, .. }: &Shared) -> bool {
+        row.has_room(overdraft.as_ref().map_or_else(|| self.allowance(row), |_| usize::MAX))
+    }
+
+    /// For the call: waits until [`Self::pass_on`] would take a piece. False if the row is closed first.
+    pub fn until_there_is_room(&self) -> impl Future<Output = bool> {
+        poll_fn(|cx| {
+            let shared = &mut *self.shared.lock();
+            match shared.row.is_closed() || self.has_room(shared) {
+                true => Poll::Ready(!shared.row.is_closed()),
+                false => wait(&mut shared.call, cx.waker()),
+            }
+        })
+    }
+
+    /// From now on it is never full while it has no link. It keeps `room` for as long as its bytes.
+    pub fn overdraw(&self, room: OwnedSemaphorePermit) {
+        let shared = &mut *self.shared.lock();
+        shared.overdraft = Some(room.into());
+        self.change_locked(shared, |_| ());
+    }
+
+    pub fn is_overdrawn(&self) -> bool {
+        self.shared.lock().overdraft.is_some()
     }
 
     pub fn look<T>(&self, look: impl FnOnce(&Row) -> T) -> T {

@@ -1,6 +1,5 @@
 //! What becomes of a reply while its call waits, for its caller or for memory.
 
-use std::convert::Infallible;
 use std::future::poll_fn;
 use std::task::Poll;
 
@@ -28,8 +27,9 @@ impl<'a> Ahead<'a> {
 
 impl BackendReply {
     /// Runs for as long as its call waits. Once that has stood still, or memory is short, the reply is read on
-    /// into its spill until the call has caught up (A13). Dropping the future loses nothing.
-    pub async fn bide(&mut self, holder: &Holder, ahead: Ahead<'_>) -> Infallible {
+    /// into its spill until the call has caught up (A13). Dropping the future loses nothing. It resolves once all
+    /// that there will be has come, with the number of bytes that wait.
+    pub async fn bide(&mut self, holder: &Holder, ahead: Ahead<'_>) -> usize {
         let (standstill, mut unread) = (Instant::now() + STANDSTILL_TIME, holder.memory());
         while !self.is_behind()
             && Instant::now() < standstill
@@ -40,7 +40,7 @@ impl BackendReply {
         loop {
             unread.set(0);
             let Err(cause) = self.read_ahead(holder, ahead).await else {
-                return self.count_unread(&mut unread, std::future::pending()).await;
+                return self.spilled_bytes();
             };
             if Instant::now() >= standstill {
                 self.held_up_by(cause, holder);

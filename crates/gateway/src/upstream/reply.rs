@@ -110,6 +110,10 @@ impl BackendReply {
         self.spill.as_ref().is_some_and(|it| !it.is_empty())
     }
 
+    pub(super) fn spilled_bytes(&self) -> usize {
+        self.spill.as_ref().map_or(0, |it| it.bytes())
+    }
+
     /// Whose fault it is that it has ended in this `fault`.
     pub fn blame(&self, fault: Fault) -> Cause {
         match fault {
@@ -185,7 +189,7 @@ impl BackendReply {
     pub fn length(&self) -> Option<u64> {
         match self.head.body {
             Body::Length(bytes) if self.unpacker.is_none() => {
-                Some(bytes + self.spill.as_ref().map_or(0, |it| it.bytes() as u64))
+                Some(bytes + self.spilled_bytes() as u64)
             }
             _ => None,
         }
@@ -297,13 +301,16 @@ impl BackendReply {
                 return Err(Fault::TooLarge { what: "the reply, in bytes,", limit: LIMIT });
             }
             let waiting = async {
-                let stuck = OptionFuture::from(jam.map(Jam::wait));
-                Box::pin(join(self.bide(&holder, on), stuck)).await.0
+                // The wait is the gateway's own, whoever its caller is.
+                let on = on.space().map_or(Ahead::Nowhere(Cause::Gateway), Ahead::Disk);
+                Box::pin(join(self.bide(&holder, on), OptionFuture::from(jam.map(Jam::wait))))
+                    .await;
+                std::future::pending().await
             };
             tokio::select! {
                 biased;
                 fits = memory.reserve(body, ahead, LIMIT) => fits.then_some(()).ok_or(Fault::NoRoom)?,
-                never = waiting => match never {},
+                () = waiting => {}
             }
             let before = body.len();
             self.append_to(body).await?;

@@ -9,12 +9,14 @@ use hyper::body::Incoming;
 use quietmeter_gateway::{Backend, BackendPool, Config};
 use quietmeter_protocol::RESUME_TIME;
 use quietmeter_protocol::api::{AWAIT_PATH, RESUME_PATH, STOP_PATH};
+use quietmeter_testkit::until;
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use crate::client::{CHAT, Call, read_until, send_raw};
+use crate::parked::{dir_of, on_a_copy_of};
 use crate::resumed::{Turns, first, usage};
 use crate::rig::{BASE_FEE, soon};
 use crate::script::{STREAM_HEAD, Stage, ending, event};
@@ -124,6 +126,32 @@ async fn whole_replies_that_have_no_connection_and_outgrow_memory_are_all_resume
         assert!(rest.body == body && stage.rig.charge(&rest) > BASE_FEE);
     };
     join_all(turns.into_iter().map(resume)).await;
+}
+
+/// It would otherwise be charged after ten minutes, with its rest in a file that no repeat can reach.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_that_its_row_has_no_room_for_is_parked_whole_once_its_caller_stays_away() {
+    let (stage, body) = (&stage(|it| it.memory = SMALL).await, long_answer());
+    let film = (film(), "video/mp4", text(20 * MIB));
+    let mut left = Vec::new();
+    for (call, label, body) in
+        [(Call::chat("hi").with("te", "trailers"), "application/json", body), film]
+    {
+        let (call, turns) = paid(stage, call);
+        let lost = send_raw(&stage.gateway, &call.bytes()).await;
+        let mut backend = (stage.request().await.0, drop(lost)).0;
+        sleep(Duration::from_millis(200)).await;
+        soon(backend.write_all((head(label, body.len()) + &body).as_bytes())).await.unwrap();
+        left.push((call, turns, body));
+    }
+    for (call, mut turns, body) in left {
+        assert!(charge_of(stage, &call).await > BASE_FEE);
+        let whole = async || {
+            let later = on_a_copy_of(&stage.rig, &dir_of(&stage.rig, &stage.gateway)).await;
+            turns.next(RESUME_PATH, 0).to(&later).await.body == body
+        };
+        until("it is on the disk", whole).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
