@@ -45,6 +45,8 @@ Claim checks and the client's cloakroom are gone. [The specification](../docs/sp
 - **JSON-RPC is not collected.** Saving the seed of its ids would be easy. But its apps poll with equal requests, and the first poll after an outage would get a block number or a nonce that is hours old, with no sign of that. We took a long wait for the lesser harm.
 - **After a crash, a new call that equals a delivered one is still refused once,** unless it has an `Idempotency-Key`. Only a sync for each reply would end that.
 - **A killed proxy's charged answer is still lost to an app with no key,** for the same reason.
+- **A long answer may not be collected twice.** If a proxy is killed after megabytes of a collected answer, its gateway may have dropped the start. The repeat is then refused once.
+- **One empty answer is not explained.** On busy cores, a repeat by `wallet call` of 0.5.0 once printed nothing. Its error was not kept, and two runs of that script did not show it again. A repeat that fails now loses nothing, and the script prints its error.
 
 ## The model
 
@@ -55,4 +57,9 @@ The model of a hostile relay had been weakened with the rule for rushes. It acce
 
 ## What it costs
 
-A call that goes well makes the same writes and syncs as before. The step that saves a proxy's spend is longer by its stub. A loss costs one synced write, and a repeat one more.
+A call that goes well makes the same writes and syncs as before. A loss costs one synced write, and a repeat one more. We counted 100 jobs in turn through a proxy, twice for each build, and did not time them.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Saves of the state | 297; 298 | 292; 292 |
+| Bytes of the step that saves a spend, at the median | 1,174 | 1,470 |

@@ -59,6 +59,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A full disk made a paused download cost its price](full-gateway-disk-charges-paused-download.md)
 - [A closed line made half a download cost its price](closed-line-makes-broken-download-cost-its-price.md)
 - [A starved store node did little but its own upkeep](starved-node-does-only-upkeep.md)
+- [A stall of the store failed jobs that never ran as "may have run"](store-stall-fails-unrun-jobs-with-homes.md)
 - [A reply that died with its backend's machine cost its price](vanished-server-makes-broken-reply-cost-its-price.md)
 - [A download that broke after an hour cost its whole price](late-break-costs-whole-price.md)
 - [A tool could be charged after a stream that its path names had ended](path-named-session-outlives-its-stream.md)

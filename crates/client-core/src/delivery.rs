@@ -101,9 +101,11 @@ impl Delivery {
         self.hedged += 1;
     }
 
-    /// A gateway has refused such an offer after all, which is as if it had never been hedged.
-    pub fn refused_late(&mut self) {
+    /// A gateway has turned such an offer down after all, which is as if it had never been hedged. It may have
+    /// `heard` of another offer's claim, but has run nothing itself.
+    pub fn refused_late(&mut self, heard: Option<Heard>, now: Millis) {
         self.hedged = self.hedged.checked_sub(1).expect("it was hedged");
+        heard.into_iter().for_each(|heard| self.heard(heard, now));
     }
 
     /// For a refusal that [asks for relief](quietmeter_protocol::api::asks_for_relief), sealed or not.
@@ -191,6 +193,16 @@ mod tests {
     }
 
     #[test]
+    fn a_hedged_offer_that_is_told_of_an_earlier_claim_has_not_met_silence() {
+        let mut delivery = Delivery::new(TicketId::first(1, 1), 0, 0);
+        delivery.saved();
+        delivery.leaves(true);
+        delivery.hedged();
+        delivery.refused_late(Some(Heard::InProgress), 0);
+        assert!(delivery.is_unanswered() && !delivery.met_silence());
+    }
+
+    #[test]
     fn a_hedged_offer_leaves_no_doubt_once_it_is_refused() {
         let mut delivery = Delivery::new(TicketId::first(1, 1), 0, 0);
         delivery.saved();
@@ -198,7 +210,7 @@ mod tests {
         (0..2).for_each(|_| delivery.hedged());
         for is_open in [true, true, false] {
             assert_eq!([delivery.is_unanswered(), delivery.met_silence()], [is_open; 2]);
-            is_open.then(|| delivery.refused_late());
+            is_open.then(|| delivery.refused_late(None, 0));
         }
         assert!(delivery.is_in_doubt(), "the relay can still deliver it");
     }

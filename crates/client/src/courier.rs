@@ -345,12 +345,14 @@ impl<'p, S: Spender> Courier<'p, S> {
         let was_hedged = is_hedged.clone();
         let exchange = |is_overdue| async move {
             let said = self.exchange(channel, is_overdue).await;
-            if let Ok(Said::Refusal(detail, _)) = &said
-                && was_hedged.load(Relaxed)
-                && !matches!(detail.code, Code::InProgress | Code::PaidOut)
-            {
-                self.delivery.lock().refused_late();
-            }
+            let heard = match &said {
+                Err(_) | Ok(Said::Reply(_)) => return said,
+                Ok(Said::Spent(_)) => Some(Heard::Spent),
+                Ok(Said::Refusal(it, _)) => {
+                    matches!(it.code, Code::InProgress | Code::PaidOut).then_some(Heard::InProgress)
+                }
+            };
+            was_hedged.load(Relaxed).then(|| self.delivery.lock().refused_late(heard, now()));
             said
         };
         let said = overdue.attend(exchange, answer).await;

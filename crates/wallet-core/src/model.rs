@@ -225,7 +225,10 @@ impl World {
             delivery.hedged();
             match self.rng.random_range(0..3) {
                 0 if self.store.claim(&message, self.epoch) => self.store.unheard.push(ticket),
-                1 => delivery.refused_late(),
+                1 => {
+                    let is_taken = self.store.records.contains_key(&ticket);
+                    delivery.refused_late(is_taken.then_some(Heard::InProgress), self.now)
+                }
                 _ => {}
             }
         }
