@@ -265,3 +265,12 @@ fn a_repeat_that_is_alike_in_all_its_headers_collects_though_others_are_sent_now
     let repeat = Asker { whole_likeness: 0.into(), ..Asker::of(1.into(), None) };
     assert_eq!(lost(&[7], 0).handle(0, Input::Asks(repeat)), Some(Effect::Collect));
 }
+
+/// A known issue: after a crash, a delivered call can look just like this one.
+#[test]
+#[should_panic(expected = "its answer is lost")]
+fn a_killed_proxys_charged_answer_is_collected_without_a_key() {
+    let mut once = orphan();
+    once.handle(0, Input::Decided(TicketId::first(1, 0), Some((7, Money::MAX))));
+    assert!(once.handle(0, asker(0, 2, true)) == Some(Effect::Collect), "its answer is lost");
+}
