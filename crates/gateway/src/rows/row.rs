@@ -137,6 +137,8 @@ pub struct Row {
     is_sought: bool,
     /// How much of the body the present or the last link has been given.
     sent: u64,
+    /// The most that an earlier link was given.
+    sent_before: u64,
     /// How much of it its caller has said that it has.
     confirmed: u64,
     /// Another call has been charged for bytes that only the next machine is known to have.
@@ -183,6 +185,7 @@ impl Row {
             has_its_body: false,
             stored: Stored::No,
             sent,
+            sent_before: 0,
             confirmed: 0,
             has_charged_bytes: false,
             is_provisional: false,
@@ -373,7 +376,12 @@ impl Row {
 
     /// How much of the body has been given to a link, or still can be.
     pub fn reach(&self) -> u64 {
-        if self.is_closed() { self.sent } else { self.tail.kept().end }
+        if self.is_closed() { self.furthest() } else { self.tail.kept().end }
+    }
+
+    /// A resume moves `sent` back, but its caller may still have those bytes.
+    fn furthest(&self) -> u64 {
+        self.sent.max(self.sent_before)
     }
 
     pub fn has_no_reader(&self) -> bool {
@@ -617,10 +625,13 @@ impl Row {
         self.tail.trim(0, u64::MAX);
     }
 
-    /// Closes it for a stop with this turn. False if a later request has overtaken that, and so wants the answer (A3).
+    /// Stops its call for a request with this turn. False if a later one has overtaken that, and so wants the answer (A3).
+    ///
+    /// A paid answer that has ended is charged whatever comes now. So it stays, for a repeat to collect.
     pub fn stop(&mut self, turn: u32) -> bool {
-        (turn >= self.turn).then(|| self.close(Cause::Caller));
-        self.is_closed()
+        let is_heard = turn >= self.turn;
+        (is_heard && !(self.is_paid && self.end.is_some())).then(|| self.close(Cause::Caller));
+        is_heard || self.is_closed()
     }
 
     /// The request with this turn has lost its connection or ended. The row waits for `patience`.
@@ -655,7 +666,8 @@ impl Row {
         }
         // Only where a cellar was due. Anyone can ask for the old events of a slow feed, which would then be free.
         self.has_failed_a_resume |= is_newest
-            && (self.sent.saturating_sub(TAIL_BYTES as u64 / 8 * 7)..kept.start).contains(&offset)
+            && (self.furthest().saturating_sub(TAIL_BYTES as u64 / 8 * 7)..kept.start)
+                .contains(&offset)
             && self.cellar.state == State::Shut
             && self.owed() == OWED_TAIL_BYTES.end;
         // A copy that was parked before its settlement lacks the lines that came with its ticket.
@@ -668,6 +680,7 @@ impl Row {
             return Part::Beyond;
         } else if is_newest && (waits || self.head.is_some()) {
             assert!((kept.start..=kept.end).contains(&offset), "the answer would have a hole");
+            self.sent_before = self.furthest();
             (self.link, self.sent, self.is_resumed) = (Link::Held(turn), offset, true);
             (self.word, self.is_overdue) = ((turn, Word::None), false);
             self.has_failed_a_resume = false;
@@ -892,6 +905,27 @@ mod tests {
         row.ask(7, 0, false, Instant::now());
         assert!(!row.stop(6) && row.is_held_by(7));
         assert!(row.stop(8) && row.stop(6) && row.closed_by() == Some(Cause::Caller));
+    }
+
+    #[test]
+    fn a_stop_that_comes_after_the_end_leaves_the_paid_answer_for_a_repeat() {
+        let (mut row, now) = (begun(), Instant::now());
+        row.push(b"answer", 999);
+        row.end(Some(Trailers::default()), now);
+        assert!(row.stop(2) && row.is_worth_parking());
+        assert!(matches!(row.ask(3, 0, false, now), Part::Taken { .. }));
+    }
+
+    #[test]
+    fn a_caller_that_resumes_far_back_and_then_stops_owes_what_it_owed_before() {
+        let (mut row, now, length) = (begun(), Instant::now(), TAIL_BYTES + (2 << 20));
+        row.push(&vec![0; length], TAIL_BYTES);
+        row.has_sent_all(1);
+        row.trim(TAIL_BYTES);
+        let oldest = row.kept().start;
+        assert!(matches!(row.ask(2, oldest, false, now), Part::Taken { .. }));
+        assert!(matches!(row.ask(3, oldest - 1, false, now), Part::Gone) && row.stop(4));
+        assert_eq!((row.closed_by(), row.reach()), (Some(Cause::Caller), length as u64));
     }
 
     #[test]
