@@ -13,6 +13,7 @@ mod tests;
 mod trail;
 mod tree;
 mod trouble;
+mod writer;
 
 use std::io;
 use std::path::Path;
@@ -98,6 +99,7 @@ impl Single for Applied {
 pub struct Disk {
     database: Arc<Database>,
     device: Checked,
+    writer: writer::Writer,
     pub alarm: Alarm,
     /// When one of the slowest recent syncs ended, and how long it took.
     slowest_sync: Arc<Mutex<Option<(Instant, Duration)>>>,
@@ -153,8 +155,13 @@ impl Disk {
             let mut builder = Database::builder();
             builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
             let database = builder.create_with_backend(device.clone())?.into();
-            let disk =
-                Self { database, device, alarm: alarm.clone(), slowest_sync: Arc::default() };
+            let disk = Self {
+                database,
+                device,
+                writer: writer::Writer::start()?,
+                alarm: alarm.clone(),
+                slowest_sync: Arc::default(),
+            };
             let format = disk.write_now(true, |disk| disk.prepare(purpose))?;
             if format > FORMAT {
                 bail!("it is in format {format}, and this version reads up to format {FORMAT}");
@@ -191,7 +198,7 @@ impl Disk {
         write: impl FnOnce(&Writing) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let disk = self.clone();
-        tokio::task::spawn_blocking(move || disk.write_now(true, write)).await?
+        self.writer.run(move || disk.write_now(true, write)).await
     }
 
     /// One transaction that a crash may undo.
@@ -200,7 +207,7 @@ impl Disk {
         write: impl FnOnce(&Writing) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let disk = self.clone();
-        tokio::task::spawn_blocking(move || disk.write_now(false, write)).await?
+        self.writer.run(move || disk.write_now(false, write)).await
     }
 
     fn read_now<T>(&self, read: impl FnOnce(&Reading) -> io::Result<T>) -> io::Result<T> {
