@@ -46,6 +46,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`connect()` sent OpenAI's SDK to another route](connect-sends-openais-sdk-to-another-route.md)
 - [A wallet and its copy each topped up](copied-wallet-tops-up-twice.md)
 - [A date that was put right lost a paid answer](corrected-date-loses-answer-and-pays-twice.md)
+- [A ledger node that was behind took gigabytes](lagging-ledger-node-grows.md)
 - [A dead gateway's many calls were refunded late](many-orphans-are-refunded-late.md)
 - [An overloaded store served nothing](overloaded-store-serves-nothing.md)
 - [A rush of long prompts stopped a gateway for good](rush-of-long-prompts.md)

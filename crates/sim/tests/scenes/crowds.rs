@@ -150,6 +150,15 @@ fn past_its_capacity_the_store_serves_most_of_it_and_is_soon_prompt_again() {
     }
 }
 
+/// Known issue. What comes before the limit is in force is served late, and in waves.
+#[test]
+#[should_panic(expected = "a second of the rush served too little")]
+fn so_it_does_in_every_second_of_a_sudden_rush() {
+    let seconds = Scene { offered: rush::<50>, ..CALM }.run();
+    let least = seconds[RUSH].iter().map(|it| it.served).min();
+    assert!(least > Some(CAPACITY * 8 / 10), "a second of the rush served too little: {least:?}");
+}
+
 #[test]
 fn so_it_does_when_a_node_dies_at_the_peak() {
     let seconds = Scene { offered: rush::<50>, loss: 12_000, ..CALM }.run();
