@@ -61,6 +61,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A full gateway dropped bytes that were still on their way](full-gateway-drops-bytes-on-their-way.md)
 - [A full disk made a paused download cost its price](full-gateway-disk-charges-paused-download.md)
 - [A closed line made half a download cost its price](closed-line-makes-broken-download-cost-its-price.md)
+- [With slow disks, the new bound on claims refused most of a light load](slow-store-disks-refuse-calls.md)
 - [A starved store node did little but its own upkeep](starved-node-does-only-upkeep.md)
 - [A stall of the store failed jobs that never ran as "may have run"](store-stall-fails-unrun-jobs-with-homes.md)
 - [A reply that died with its backend's machine cost its price](vanished-server-makes-broken-reply-cost-its-price.md)

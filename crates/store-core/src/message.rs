@@ -302,6 +302,13 @@ pub enum Fetched {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Retired {}
 
+impl ReplicaAnswer {
+    /// Whether it leaves only once its node has synced.
+    pub(crate) fn is_vote(&self) -> bool {
+        matches!(self, Self::Yes | Self::YesWithoutTills | Self::Promised(_))
+    }
+}
+
 impl Fetched {
     /// For a node with no room for a portion. Its round fails, and the next begins with a summary, which
     /// brings the peer's pruning, and so room.

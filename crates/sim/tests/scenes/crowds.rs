@@ -176,6 +176,25 @@ fn so_it_does_on_starved_cores() {
     assert!(served_in_the_rush(&seconds) > CAPACITY * 8 / 10, "{seconds:?}");
 }
 
+/// One sync follows another, each of about so long. A question waits for the first that begins after it.
+fn slow_disk<const SYNC: Tick>(now: Tick) -> Tick {
+    let end = |sync: Tick| sync * SYNC + Dice::new(sync).below(SYNC as usize / 5) as Tick;
+    let next = (now / SYNC..).find(|sync| end(*sync) > now).unwrap();
+    if now < 3000 { 5 } else { end(next + 1) - now }
+}
+
+#[test]
+fn slow_disks_make_calls_slow_and_get_none_refused_even_after_a_rush() {
+    let disks: [fn(Tick) -> Tick; 3] = [slow_disk::<480>, slow_disk::<600>, slow_disk::<900>];
+    for sync in disks {
+        let seconds = Scene { gateways: 1, offered: |_| 150, sync, ..CALM }.run();
+        assert_eq!(sum(&seconds, |it| it.refused + it.failed), 0, "{seconds:?}");
+        let offered = |now| if (4000..10_000).contains(&now) { 2 * CAPACITY } else { 500 };
+        let seconds = Scene { gateways: 1, offered, sync, ..CALM }.run();
+        assert_eq!(sum(&seconds[20..], |it| it.refused + it.failed), 0, "{seconds:?}");
+    }
+}
+
 #[test]
 fn nothing_is_refused_below_capacity() {
     let scenes = [

@@ -7,7 +7,7 @@ use quietmeter_shardmap::{Bench, NodeId, Seat, ShardId};
 
 use super::queue::{Crowds, Queue};
 use crate::limits::{
-    DOUBT, HEAD_START_MARGIN, LONGEST_QUEUE, MAX_HEAD_START, MAX_HEDGE, MAX_REPLICAS, MIN_HEDGE,
+    CROWDED_HEDGE, DOUBT, HEAD_START_MARGIN, MAX_HEAD_START, MAX_HEDGE, MAX_REPLICAS, MIN_HEDGE,
 };
 use crate::{Poll, Tick};
 
@@ -198,7 +198,7 @@ impl Links {
         // The wait grows with the load, or a busy store would be sent half as much again. It follows
         // the quickest, so that one slow replica does not earn itself more time.
         let usual = (quickest.saturating_mul(3) / SMOOTHING).clamp(MIN_HEDGE, MAX_HEDGE);
-        plan.allowance = if is_crowded { LONGEST_QUEUE } else { usual };
+        plan.allowance = if is_crowded { CROWDED_HEDGE } else { usual };
         plan
     }
 

@@ -80,7 +80,7 @@ impl Queue {
         self.limit.is_some_and(|(most, _)| self.waiting >= most)
     }
 
-    /// Comes before each answer. A silent node is judged by its link, and not here.
+    /// Comes before each vote, even one that nobody waits for. A silent node is judged by its link, and not here.
     ///
     /// Until `wary_until` some node has been past its capacity, and a long queue need not grow to show the same.
     pub fn review(&mut self, now: Tick, round_trip: Tick, wary_until: &mut Tick) {
@@ -96,10 +96,15 @@ impl Queue {
         self.votes = self.votes * (PERIODS_KEPT - 1) / PERIODS_KEPT + last.votes;
         self.time = self.time * (PERIODS_KEPT - 1) / PERIODS_KEPT + length.min(LONGEST_QUEUE);
 
+        // A slow disk or a starved core votes in bursts, one to a period, and even a lone claim may wait for two.
+        // A limit that allowed for no more than those would shrink by itself.
+        let bursts = 3 * length.midpoint(self.time / PERIODS_KEPT);
+
         // The average lags behind a load that has only just risen.
         let rates = [(self.votes, self.time), (last.votes, length)];
-        let is_over =
-            |(votes, time)| self.waiting as u64 * time > votes * (round_trip + LONG_QUEUE);
+        let is_over = |(votes, time)| {
+            self.waiting as u64 * time > votes * (round_trip + LONG_QUEUE.max(bursts))
+        };
         let is_long = self.waiting > MANY_CLAIMS && rates.into_iter().all(is_over);
         let (wait, (periods, at_first)) = (last.waited.checked_div(last.votes), self.long);
         self.long = if is_long { (periods + 1, at_first.or(wait)) } else { (0, None) };
@@ -108,8 +113,7 @@ impl Queue {
         has_grown.then(|| *wary_until = now + ROOMY_TIME);
         let is_past_capacity = is_long && now < *wary_until;
 
-        // A slow disk or a starved core answers in bursts, one to a period, and even a lone claim may wait for two.
-        let allowed = round_trip + (2 * self.time / PERIODS_KEPT).clamp(QUEUE_TIME, LONGEST_QUEUE);
+        let allowed = round_trip + bursts.clamp(QUEUE_TIME, LONGEST_QUEUE);
         let room = FEW_CLAIMS.max((self.votes * allowed / self.time) as usize);
         let used_at = self.limit.map(|(_, used_at)| used_at);
         let begins = is_past_capacity.then_some(now);

@@ -346,7 +346,7 @@ impl<S: Storage> Node<S> {
             }
             _ => (0, ReplicaAnswer::NotVoting),
         };
-        let is_vote = matches!(answer, ReplicaAnswer::Yes | ReplicaAnswer::Promised(_));
+        let is_vote = answer.is_vote();
         let output = asker.reply(Reply { tag, view, answer });
         if is_vote {
             io.send_when_synced(output);
