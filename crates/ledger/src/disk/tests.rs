@@ -114,6 +114,7 @@ async fn a_bit_that_flips_under_an_open_file_is_never_read_and_a_scrub_finds_it(
         let checked = Checked::new(raw, alarm.clone());
         let database = Database::builder().set_cache_size(0).create_with_backend(checked.clone());
         let disk = Disk {
+            writer: super::writer::Writer::start().unwrap(),
             database: database.unwrap().into(),
             device: checked,
             alarm,
