@@ -18,6 +18,7 @@
 //! | `places`, `search` | Which disks get them, and who is asked for them, with no clock, lock or socket |
 //! | `estate` | What a gateway of 0.5.0 leaves as it stops |
 //! | `isolation` | Whether any answer can leave |
+//! | `journeys` | A simulation of all that, with a wallet |
 //! | this one | The requests that resume and stop |
 
 mod cellar;
@@ -25,6 +26,8 @@ mod deed;
 mod estate;
 mod growth;
 mod isolation;
+#[cfg(test)]
+mod journeys;
 mod packed;
 mod parking;
 mod peers;
