@@ -24,8 +24,9 @@ The node began from its orders, and asked the chain about each. Whatever dropped
 For each nonce that paid the payee: an open order becomes a deposit, one that the ledger knows is done, and any other is listed as owed.
 
 - **An open order is moved on by the reading too.** Left to itself it could lapse by a lagging block, after another signature had taken its nonce and the reading had passed.
-- **The reading stays one pass, 15 s, behind the confirmed block.** A node that lacks a block finds no log in it, and gives no error. One that lags by more can still hide a payment whose order was also lost.
-- **A disk with no place begins 10,000 blocks back.** A week by the chain's clock would be 240,000 requests at ten blocks each on Arbitrum.
+- **Each block is read at once, and again after ten minutes,** and only that moves the place. A node that lacks a block finds no log in it, and gives no error. One that lags by more can still hide a payment whose order was also lost.
+- **A disk that began empty looks 10,000 blocks back.** A week by the chain's clock would be 240,000 requests at ten blocks each on Arbitrum. A disk of 0.5.0 begins with the present block.
+- **No order begins for a payment that is being looked at.** It could be deposited between the ledger's answer and the debt.
 - **The place is in `chain.json`,** which sorts before `records`, so a backup that copies by name has no later place than its records.
 - **A repaid debt is closed at the ledger.** The reading would otherwise list it again after a restore. See [that bug](bugs/repaid-debt-is-listed-again.md).
 - **An order is stuck** once its steps have failed for 20 s, or it is 20 minutes old. A failed `/settle` does not count, since a repeat fails for a payment that has succeeded.
@@ -36,10 +37,10 @@ For each nonce that paid the payee: an open order becomes a deposit, one that th
 Its disks are now also put back to backups. Payers send their own authorizations to the chain, the chain's node searches 1, 3, 10 or any number of blocks, the ledger refuses one amount, and the operator repays debts.
 It asserts that no payment is without a place, that no repaid debt counts again, that a code which is owed takes no further payment, and that every order which cannot end is reported.
 Three planted mistakes stand for the missing rules: the chain is not read, the place is not put back with the disk, and a repayment is not recorded.
-One older mistake, that the ledger judges a code before its payment, is no longer planted. The review of debts now asks about the payment alone, and so mends it.
-In 3,000 seeds, 15,872 codes were funded and 18,189 debts listed, with no breach.
+A fourth moves the place at once. We had dropped an older one, that the ledger judges a code before its payment, since the review of debts now mends it. A tester noticed, and the model now also asserts that no funded payment is refused.
+Our first version had [three faults of its own](bugs/reading-the-chain-went-wrong.md).
 
 ## Cost
 
-Nothing for a call. An idle node asks the chain's node three questions every 15 s, or more if that allows fewer blocks than pass in that time, and syncs one small file. Each payment costs one more receipt and one more question to the ledger.
+Nothing for a call. An idle node asks the chain's node four questions every 15 s, or more if that allows fewer blocks than pass in that time, and syncs one small file. Each payment costs two more receipts and two more questions to the ledger.
 Anyone can now make a debt appear, by paying the payee with an authorization of their own. It is their own money that is listed.

@@ -47,8 +47,10 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A wallet and its copy each topped up](copied-wallet-tops-up-twice.md)
 - [A date that was put right lost a paid answer](corrected-date-loses-answer-and-pays-twice.md)
 - [A ledger node that was behind took gigabytes](lagging-ledger-node-grows.md)
+- [A wallet that had just topped up was told to pay in](held-top-up-says-pay-in.md)
 - [A dead gateway's many calls were refunded late](many-orphans-are-refunded-late.md)
 - [An overloaded store served nothing](overloaded-store-serves-nothing.md)
+- [The first reading of the chain had three faults](reading-the-chain-went-wrong.md)
 - [A rush of long prompts stopped a gateway for good](rush-of-long-prompts.md)
 - [`status` missed an interrupted rotation](interrupted-rotation-is-unseen.md)
 - [The leader's clock alone turned the sealing key](leaders-clock-turns-sealing-key.md)

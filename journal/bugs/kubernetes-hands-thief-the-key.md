@@ -14,3 +14,6 @@ Going by the flag alone would not do: a plain `provision` in between would renew
 **Test.** `a_revoked_pod_is_stopped_and_gets_no_secret_until_it_is_readmitted`. No real Kubernetes was tried.
 
 **Cost.** One more word in the last step of a theft.
+
+Another tester then rotated in one copy of the directory and made the manifests in another, or in one that was rebuilt from `secrets/` (`other-directory-hands-stolen-pod-the-new-key`).
+`secrets/` carried the new generation, and neither the revocation nor the mark of Kubernetes. It now gets the revocations before any seed is recorded, and the mark too.

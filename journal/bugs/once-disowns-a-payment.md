@@ -9,3 +9,6 @@ A tester, which is a model, checked a payment as the manual writes it, without `
 **Test.** `a_payment_is_known_with_and_without_once_and_can_be_closed`.
 
 **Cost.** One more entry of the log for a batch that has such a refusal.
+
+Another tester then had a [closed](repaid-debt-is-listed-again.md) payment fund a code by leaving `once` out (`closed-payment-funds-a-code-without-once`). A payment that the ledger knows with `once` now counts as having it, which costs each batch of other payments one look-up.
+The reverse cannot be seen: without `once`, a payment's hash has its code in it, on purpose.

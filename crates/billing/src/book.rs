@@ -9,6 +9,17 @@ use tokio::sync::watch;
 
 use crate::record::{Debt, Due, Id, Record, Source};
 
+/// How far a disk has read the chain.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Place {
+    /// The disk began empty, and has read nothing.
+    New,
+    /// It is an earlier release's, or the terms have changed.
+    Unknown,
+    /// Every payment up to this block has been accounted for.
+    At(u64),
+}
+
 /// Where records last through a crash.
 pub trait Shelf {
     fn ids(&self) -> Result<Vec<Id>>;
@@ -16,8 +27,7 @@ pub trait Shelf {
     /// All at once, and durably. After an error, it may or may not have happened.
     fn put(&self, id: Id, record: Option<&Record>) -> Result<()>;
 
-    /// The last block up to which every payment on these terms has been accounted for.
-    fn place(&self, terms: &Terms) -> Result<Option<u64>>;
+    fn place(&self, terms: &Terms) -> Result<Place>;
     fn put_place(&self, terms: &Terms, block: u64) -> Result<()>;
 }
 

@@ -12,7 +12,7 @@ use quietmeter_protocol::{DeploymentId, Money};
 use quietmeter_x402::Terms;
 use serde::{Deserialize, Serialize};
 
-use crate::book::Shelf;
+use crate::book::{Place, Shelf};
 use crate::record::{Debt, Gift, Id, Record};
 
 const LABEL: &str = "billing.json";
@@ -28,11 +28,11 @@ struct Label {
     deposits: [Money; 2],
 }
 
-/// How far the chain has been read.
+/// How far the chain has been read. A new disk's has no terms.
 #[derive(Serialize, Deserialize)]
-struct Place {
+struct StoredPlace {
     version: u8,
-    terms: Terms,
+    terms: Option<Terms>,
     block: u64,
 }
 
@@ -56,6 +56,9 @@ impl Folder {
             .with_context(|| format!("another billing node is running in {shown}"))?;
         let is_ours = !path.join(LABEL).exists() || folder.label()?.deployment == deployment;
         ensure!(is_ours, "{shown} is the billing node's of another deployment");
+        if !path.join(LABEL).exists() {
+            folder.write_place(None, 0)?;
+        }
         let label = serde_json::to_vec(&Label { version: 1, deployment, deposits })?;
         quietmeter_files::replace(&path.join(LABEL), label)?;
         // A crash leaves drafts, which hold codes.
@@ -125,6 +128,12 @@ impl Folder {
         self.put(id, Some(&Record::Returned))
     }
 
+    fn write_place(&self, terms: Option<Terms>, block: u64) -> Result<()> {
+        let (path, place) = (self.0.join(PLACE), StoredPlace { version: 1, terms, block });
+        quietmeter_files::replace(&path, serde_json::to_vec(&place)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
     fn names(&self) -> Result<Vec<String>> {
         let path = self.0.join(RECORDS);
         let list =
@@ -161,21 +170,23 @@ impl Shelf for Folder {
         .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    fn place(&self, terms: &Terms) -> Result<Option<u64>> {
+    fn place(&self, terms: &Terms) -> Result<Place> {
         let path = self.0.join(PLACE);
         let text = match fs::read(&path) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Place::Unknown),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        let place = serde_json::from_slice(&text).ok().filter(|it: &Place| it.version == 1);
+        let place = serde_json::from_slice(&text).ok().filter(|it: &StoredPlace| it.version == 1);
         let place = place.with_context(|| format!("{} is damaged: delete it", path.display()))?;
-        Ok((place.terms == *terms).then_some(place.block))
+        Ok(match place.terms {
+            None => Place::New,
+            Some(own) if own == *terms => Place::At(place.block),
+            Some(_) => Place::Unknown,
+        })
     }
 
     fn put_place(&self, terms: &Terms, block: u64) -> Result<()> {
-        let (path, place) = (self.0.join(PLACE), Place { version: 1, terms: terms.clone(), block });
-        quietmeter_files::replace(&path, serde_json::to_vec(&place)?)
-            .with_context(|| format!("cannot write {}", path.display()))
+        self.write_place(Some(terms.clone()), block)
     }
 }
 
@@ -199,6 +210,42 @@ mod tests {
             Record::from_bytes(br#"{"state":"gift","amount":1,"until":1,"version":3}"#).is_err()
         );
         Ok(())
+    }
+
+    #[test]
+    fn only_a_disk_that_began_empty_looks_back() -> Result<()> {
+        let network = quietmeter_x402::Network(1);
+        let token = quietmeter_x402::Token::usdc(network).context("it is known")?;
+        let terms = Terms { network, token, payee: quietmeter_x402::Account([1; 20]) };
+        let home = tempfile::tempdir()?;
+        let start = || -> Result<Folder> {
+            let (folder, lock) =
+                Folder::hold(home.path(), DeploymentId([1; 32]), [Money::ZERO; 2])?;
+            lock.unlock()?;
+            Ok(folder)
+        };
+        assert_eq!([start()?.place(&terms)?, start()?.place(&terms)?], [Place::New; 2]);
+        start()?.put_place(&terms, 7)?;
+        assert_eq!(start()?.place(&terms)?, Place::At(7));
+        // As 0.5.0 left it.
+        fs::remove_file(home.path().join(PLACE))?;
+        assert_eq!(start()?.place(&terms)?, Place::Unknown);
+        Ok(())
+    }
+
+    /// Known issue.
+    #[test]
+    #[should_panic(expected = "the gift is gone")]
+    fn a_gift_outlasts_a_restore_from_before_it() {
+        let (home, backup) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let hold = |it: &Path| Folder::hold(it, DeploymentId([1; 32]), [Money::ZERO, Money::MAX]);
+        let (folder, _lock) = hold(home.path()).unwrap();
+        for file in [LABEL, PLACE] {
+            fs::copy(home.path().join(file), backup.path().join(file)).unwrap();
+        }
+        let gift = folder.give(Money::MAX, u64::MAX).unwrap();
+        let (restored, _lock) = hold(backup.path()).unwrap();
+        assert!(restored.get(Id::of_gift(&gift)).unwrap().is_some(), "the gift is gone");
     }
 
     #[test]

@@ -35,6 +35,8 @@ pub const POLL: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs
 pub const SETTLE_AGAIN: Duration = Duration::from_secs(20);
 /// Between two readings of the chain's new payments, and two checks of the facilitator.
 pub const CHECK_PERIOD: Duration = Duration::from_secs(15);
+/// A block is read a second time after so long, by when any server behind the chain's URL should have it.
+pub const LONGEST_LAG: Duration = Duration::from_mins(10);
 /// Between two counts of the debts and the stuck orders.
 pub const COUNT_PERIOD: Duration = Duration::from_secs(1);
 /// An order is stuck once each of its steps has failed for so long,

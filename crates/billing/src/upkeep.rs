@@ -1,7 +1,8 @@
 //! What the node does unasked: it reads the chain, minds its debts, and tells the operator what hinders payments.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use metrics::gauge;
@@ -53,15 +54,28 @@ impl Node {
         .0
     }
 
+    /// A node that lacks a block finds no log in it, and does not say so. So each is read at once, and for good only later.
     async fn keep_reconciling(&self, terms: &Terms) -> Infallible {
-        let (mut need, mut earlier) = (Need::new("chain", limits::CHECK_PERIOD), None);
+        let mut need = Need::new("chain", limits::CHECK_PERIOD);
+        let (mut glanced, mut seen) = (0, VecDeque::new());
         loop {
             let pass = async {
                 let block = self.till.world.confirmed(terms).await?.number;
-                // A node that lacks a block finds no log in it, and does not say so. So it gets one pass's time.
-                let last =
-                    earlier.replace(block).unwrap_or(block.saturating_sub(limits::LOOK_BACK));
-                self.till.reconcile(terms, last.min(block)).await
+                glanced = glanced.max(self.till.first_unread(terms, block)? - 1);
+                while glanced < block {
+                    glanced = self.till.glance(terms, glanced + 1..=block).await?;
+                }
+                seen.push_back((Instant::now(), block));
+                let mut old = None;
+                while let Some((_, block)) =
+                    seen.pop_front_if(|it| it.0.elapsed() >= limits::LONGEST_LAG)
+                {
+                    old = Some(block);
+                }
+                match old {
+                    Some(old) => self.till.reconcile(terms, old).await,
+                    None => Ok(()),
+                }
             };
             need.report(pass.await).await;
         }

@@ -26,7 +26,7 @@ pub(crate) const NODES: &str = "nodes";
 const TOPOLOGY: &str = "topology.toml";
 /// Empty, in `operator/`.
 const REBUILT: &str = "rebuilt";
-/// Empty, in `operator/`: the bundles reach their nodes by manifests.
+/// Empty, in `operator/` and `secrets/`: the bundles reach their nodes by manifests.
 const ON_KUBERNETES: &str = "on-kubernetes";
 const LOCK: &str = ".lock";
 const PROVISION_MENDS: &str = "`quietmeter provision` mends that, or says how to";
@@ -175,11 +175,15 @@ impl Cluster {
         unwritten = unwritten.or(generations::record(directory, &handout.notices)?);
         let issued = Issued::default().with_those_in(directory)?;
         // Applying hands every bundle to whoever has its pod. Elsewhere the operator chooses the machine for each.
-        if options.is_for_kubernetes || nodes.join(kubernetes::MANIFESTS).exists() {
-            files::write(&operator.join(ON_KUBERNETES), "")?;
+        let marks = [&operator, &directory.join(SECRETS)].map(|home| home.join(ON_KUBERNETES));
+        let is_on_kubernetes = options.is_for_kubernetes
+            || marks.iter().chain([&nodes.join(kubernetes::MANIFESTS)]).any(|it| it.exists());
+        if is_on_kubernetes {
+            files::write(&marks[0], "")?;
+            unwritten = unwritten.or(files::write(&marks[1], "").err());
         }
         let is_withheld = |name: &str| {
-            operator.join(ON_KUBERNETES).exists()
+            is_on_kubernetes
                 && issued.is_shut_out(directory, name, &estate.revoked)
                 && !options.readmitted.iter().any(|it| it == name)
         };

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use quietmeter_circuit::Trapdoor;
@@ -284,7 +285,7 @@ impl Cluster {
         offline: &Offline,
         generation: Generation,
         known: &Notices,
-        revoked: &Revoked,
+        revoked: &Arc<Revoked>,
     ) -> Result<Notices> {
         let most = Notices::MOST_GENERATIONS;
         ensure!(generation <= most, "a deployment has at most {most} generations after its first");
@@ -294,6 +295,13 @@ impl Cluster {
             recorded.merged(known).context("the ledger's notices are not this directory's")?;
         let (released, recipe) = (generation.max(released), self.topology.credit.recipe()?);
         let handout = offline.handout(&self.directory, &known, released, Some(&recipe))?;
+        // Whatever tells another copy of the directory of this seed must also tell it who may not have it.
+        let secrets = self.directory.join(SECRETS);
+        revoked
+            .read(&secrets.join(Revoked::FILE))
+            .context("cannot read the revocations in secrets/")?;
+        // If `secrets/` is read-only, it gets neither.
+        let _ = CredentialFiles::at(&secrets).list(&revoked.list());
         record(&self.directory, &handout.notices)?;
         for gateway in self.topology.with_role(NodeRole::Gateway) {
             let bundle = self.bundle_path(&gateway.name);

@@ -491,7 +491,13 @@ impl Wallet {
 
     /// The error's message, and where to pay if it is for lack of funds.
     pub fn explain(&self, error: &Error) -> String {
-        self.home.explain(error)
+        let text = self.home.explain(error);
+        match error {
+            Error::InsufficientFunds(_) if self.held_back.lock().is_some() => format!(
+                "{text}. But first see `quietmeter wallet topup`: an automatic top-up's money is held back for a few hours"
+            ),
+            _ => text,
+        }
     }
 
     /// A code that has never been funded, for the operator's billing.

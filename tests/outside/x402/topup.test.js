@@ -331,6 +331,8 @@ test("an automatic top-up pays at its moment, lies unused for a while, and keeps
     // A hold may be so short that it has ended by now.
     const status = await call();
     assert.ok(status === 402 || stored().held[1] <= Date.now() / 1000 + 1, `${status}`);
+    const refusal = await (await fetch(`${base}/v1/chat/completions`, { method: "POST", body, headers: { "content-type": "application/json" } })).text();
+    assert.ok((refusal.includes("held back") && run(...agent, "topup").includes("back until")) || stored().held[1] <= Date.now() / 1000 + 1, refusal);
     edit((it) => (it.held[1] = 0));
     await until(async () => (await call()) === 200);
 

@@ -9,11 +9,10 @@ mod model;
 mod reconcile;
 mod waits;
 
-use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicU64;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use quietmeter_protocol::{Commitment, DepositCode, Money};
 use quietmeter_x402::{Account, Signed, Terms, Word, money_of, units_of};
@@ -22,6 +21,8 @@ use self::waits::Waits;
 use crate::book::{Book, Progress, Shelf};
 use crate::limits;
 use crate::record::{Debt, Due, Gift, Id, Order, Record, Source};
+
+const NO_LOG: &str = "the chain's node shows a nonce as used, and has no log of it";
 
 /// All that lies outside the node. After an error, an act may or may not have happened.
 pub trait World {
@@ -143,17 +144,28 @@ pub struct Till<W, S> {
     pub world: W,
     pub book: Mutex<Book<S>>,
     /// The codes whose offers are being looked at.
-    reserved: Mutex<HashSet<Commitment>>,
+    reserved: Mutex<Vec<Commitment>>,
+    /// The payments that have been found on the chain, and are being looked at.
+    accounted: Mutex<Vec<Id>>,
     pub waits: Mutex<Waits>,
     /// How many blocks the next search of logs may span.
     width: AtomicU64,
 }
 
-struct Reservation<'a>(&'a Mutex<HashSet<Commitment>>, Commitment);
+struct Reservation<'a, T: PartialEq>(&'a Mutex<Vec<T>>, T);
 
-impl Drop for Reservation<'_> {
+impl<'a, T: PartialEq + Copy> Reservation<'a, T> {
+    fn new(all: &'a Mutex<Vec<T>>, of: T) -> Self {
+        all.lock().push(of);
+        Self(all, of)
+    }
+}
+
+impl<T: PartialEq> Drop for Reservation<'_, T> {
     fn drop(&mut self) {
-        self.0.lock().remove(&self.1);
+        let mut all = self.0.lock();
+        let at = all.iter().position(|it| *it == self.1).expect("it is there until now");
+        all.swap_remove(at);
     }
 }
 
@@ -172,19 +184,20 @@ impl Offer {
 impl<W: World, S: Shelf> Till<W, S> {
     pub fn open(world: W, shelf: S) -> Result<Self> {
         let (book, width) = (Book::open(shelf)?.into(), limits::BLOCKS_AT_ONCE.into());
-        Ok(Self { world, book, reserved: Mutex::default(), waits: Mutex::default(), width })
+        let (reserved, accounted, waits) = Default::default();
+        Ok(Self { world, book, reserved, accounted, waits, width })
     }
 
     /// Takes an offer, or says how an earlier one stands. It moves no money, and can be repeated or dropped.
     pub async fn offer(&self, code: DepositCode, offer: &Offer) -> Result<Answer> {
         // Held from before the ledger is asked. Or else another order could fund the code after its answer.
         let _reservation = {
-            let (book, mut reserved) = (self.book.lock(), self.reserved.lock());
+            let book = self.book.lock();
             let progress = book.progress(code.commitment);
-            if progress.is_some() || !reserved.insert(code.commitment) {
+            if progress.is_some() || self.reserved.lock().contains(&code.commitment) {
                 return Ok(Answer::Pending(progress));
             }
-            Reservation(&self.reserved, code.commitment)
+            Reservation::new(&self.reserved, code.commitment)
         };
         let known = offer.id().map(|id| self.book.lock().get(id)).transpose()?.flatten();
         // A stock client repeats with no signature, and would answer a 402 with another payment.
@@ -246,9 +259,14 @@ impl<W: World, S: Shelf> Till<W, S> {
         order.unused_at = self.world.confirmed(&order.terms).await?.number;
         // Every settled authorization is there for anyone to copy from the chain, so it funds no code that comes later.
         if self.world.is_used(&order, order.unused_at).await? {
-            let mut unread = self.first_unread(&order.terms, order.unused_at)?..=order.unused_at;
-            if let Some(used) = self.trace(&order, &mut unread).await? {
-                self.account_for(used).await?;
+            let first = self.first_unread(&order.terms, order.unused_at)?;
+            match self.trace(&order, &mut (first..=order.unused_at)).await? {
+                Some(used) => self.account_for(used).await?,
+                // A node that keeps no such old state cannot say.
+                None if matches!(self.world.is_used(&order, first - 1).await, Ok(false)) => {
+                    bail!(NO_LOG)
+                }
+                None => {}
             }
             return Ok(Err(
                 match self.book.lock().get(Id::of_order(&order.signed.authorization))? {
@@ -269,7 +287,7 @@ impl<W: World, S: Shelf> Till<W, S> {
             return Ok(Answer::Refused(Refusal::Full));
         }
         // The same offer may have been made for another code meanwhile, or been found on the chain.
-        if !book.replace(id, known.as_ref(), Some(&next))? {
+        if self.accounted.lock().contains(&id) || !book.replace(id, known.as_ref(), Some(&next))? {
             return Ok(Answer::Pending(None));
         }
         let progress = next.code().and_then(|code| book.progress(code.commitment));
@@ -330,6 +348,6 @@ impl<W: World, S: Shelf> Till<W, S> {
         let found = self.trace(order, &mut blocks).await.inspect_err(|_| {
             self.waits.lock().of(id, now).unsearched = Some(*blocks.start());
         });
-        found?.context("the chain's node shows a nonce as used, and has no log of it")
+        found?.context(NO_LOG)
     }
 }

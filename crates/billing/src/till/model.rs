@@ -18,9 +18,12 @@ use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::book::Place;
 
 const DEPTH: usize = 2;
 const PAYEE: Account = Account([1; 20]);
+/// A node lags by fewer blocks.
+const LAG: u64 = 6;
 const GIFTS: u8 = 3;
 const GIFT: u64 = 1000;
 const CODES: u64 = 24;
@@ -36,6 +39,8 @@ enum Planted {
     PaymentIsNotNamed,
     LedgerTakesAnIdTwice,
     DebtsAreNotReviewed,
+    CodeIsJudgedBeforeTheId,
+    PlaceMovesAtOnce,
     ChainIsNotRead,
     PlaceIsNotRestored,
     ReturnIsNotRecorded,
@@ -69,6 +74,8 @@ struct State {
     disks: Vec<Disk>,
     backup: Disk,
     is_restored: bool,
+    /// A payment that had funded a code has been refused, and so is listed until a review.
+    has_false_debt: bool,
     /// What the operator has repaid. He sees that the ledger knows before a disk is put back.
     returned: BTreeSet<Id>,
     /// The deposits that the ledger has turned away since their payment had funded another code.
@@ -99,7 +106,7 @@ impl State {
 
     /// The newest block of a node that may lag.
     fn head(&mut self) -> u64 {
-        let lag = if self.chance(4) { self.random.random_range(0..6) } else { 0 };
+        let lag = if self.chance(4) { self.random.random_range(0..LAG as usize) } else { 0 };
         self.blocks.len().saturating_sub(1 + lag) as u64
     }
 
@@ -214,7 +221,11 @@ impl State {
                 .iter()
                 .any(|it| id.is_some() && it.1.1 == id && *it.0 != code.commitment);
         let own = self.ledger.get(&code.commitment);
-        let is_heeded = self.planted != Some(Planted::LedgerTakesAnIdTwice);
+        let is_heeded = match self.planted {
+            Some(Planted::LedgerTakesAnIdTwice) => false,
+            Some(Planted::CodeIsJudgedBeforeTheId) => own.is_none(),
+            _ => true,
+        };
         match own {
             _ if has_funded_another && is_heeded => CodeState::IdIsUsed,
             Some(&(amount, by)) => {
@@ -272,6 +283,7 @@ impl State {
         let owed = Vec::from_iter(owed.map(|code| code.commitment));
         let are_apart = BTreeSet::from_iter(&owed).len() == owed.len();
         ensure!(are_apart || !self.are_tidy, "a code that was owed took another payment");
+        ensure!(!self.has_false_debt, "a funded payment was owed for a while");
         let mut named = self.ledger.values().filter_map(|it| it.1);
         ensure!(named.all(|id| all.contains_key(&id)), "nobody paid for a deposit");
         ensure!(self.records().all(|it| all.contains_key(&it.0)), "a record stands for no payment");
@@ -322,7 +334,10 @@ impl World for Model {
                 }
                 CodeState::IdIsUsed => it.repeats += 1,
                 CodeState::Funded { by_this_id: true, .. } if is_named => {}
-                _ => return Ok(Err("another payment".into())),
+                _ => {
+                    it.has_false_debt |= it.is_closed(id);
+                    return Ok(Err("another payment".into()));
+                }
             }
             Ok(Ok(()))
         })
@@ -384,11 +399,11 @@ impl World for Model {
         .await
     }
 
-    /// The node asks only for blocks that are old enough for no lagging node to lack them.
     async fn payments(&self, _: &Terms, blocks: RangeInclusive<u64>) -> Result<Vec<Use>> {
         self.ask(|it| {
             it.limit(&blocks)?;
-            let held = it.blocks[*blocks.start() as usize..=*blocks.end() as usize].iter();
+            let end = it.head().min(*blocks.end()) as usize;
+            let held = it.blocks[..=end].iter().skip(*blocks.start() as usize);
             let is_read = it.planted != Some(Planted::ChainIsNotRead);
             Ok(held
                 .flat_map(|it| &it.1)
@@ -420,8 +435,8 @@ impl Shelf for Model {
         Ok(())
     }
 
-    fn place(&self, _: &Terms) -> Result<Option<u64>> {
-        Ok(self.state().disks[self.1].place)
+    fn place(&self, _: &Terms) -> Result<Place> {
+        Ok(self.state().disks[self.1].place.map_or(Place::New, Place::At))
     }
 
     fn put_place(&self, _: &Terms, block: u64) -> Result<()> {
@@ -448,7 +463,13 @@ fn driver(till: Node, id: Id) -> Task {
 fn upkeep(till: Node) -> Task {
     Task(Box::pin(async move {
         let last = till.world.state().fixed as u64 - 1;
-        let _ = till.reconcile(&terms(), last).await;
+        let is_stormy = till.world.state().is_stormy;
+        let lags = is_stormy && till.world.state().planted != Some(Planted::PlaceMovesAtOnce);
+        let old = if lags { last.saturating_sub(LAG) } else { last };
+        let _ = till.reconcile(&terms(), old).await;
+        if old < last {
+            let _ = till.glance(&terms(), old + 1..=last).await;
+        }
         let debts = Vec::from_iter(till.book.lock().debts());
         for id in debts {
             let _ = till.close_if_returned(id).await;
@@ -543,6 +564,7 @@ fn battered(seed: u64, planted: Option<Planted>) -> Model {
             disks: vec![disk.clone()],
             backup: disk,
             is_restored: false,
+            has_false_debt: false,
             returned: BTreeSet::new(),
             repeats: 0,
         })),
@@ -573,8 +595,9 @@ fn storm(seed: u64, planted: Option<Planted>) -> Result<[usize; 3]> {
         }
         finish(upkeep(start(&model, disk)));
     }
-    // And the debts must then be right with no review.
-    if !are_tidy && planted != Some(Planted::DebtsAreNotReviewed) {
+    // A lone node's debts must be right with no review, unless its disk has gone back.
+    let needs_review = disks > 1 || model.state().is_restored;
+    if needs_review && planted != Some(Planted::DebtsAreNotReviewed) {
         review(&model);
     }
     let state = model.state();
@@ -629,6 +652,8 @@ fn each_planted_mistake_is_caught() {
         PaymentIsNotNamed,
         LedgerTakesAnIdTwice,
         DebtsAreNotReviewed,
+        CodeIsJudgedBeforeTheId,
+        PlaceMovesAtOnce,
         ChainIsNotRead,
         PlaceIsNotRestored,
         ReturnIsNotRecorded,

@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering;
 use anyhow::{Context, Result};
 use quietmeter_x402::Terms;
 
-use super::{Till, Use, World};
-use crate::book::Shelf;
+use super::{Reservation, Till, Use, World};
+use crate::book::{Place, Shelf};
 use crate::limits;
 use crate::record::{Debt, Id, Order, Record};
 
@@ -18,27 +18,35 @@ use crate::record::{Debt, Id, Order, Record};
 const NO_ORDER: &str = "billing has no order for it, as after a restore of its disk";
 
 impl<W: World, S: Shelf> Till<W, S> {
-    /// Accounts for the payments in every block up to `last`, which must be confirmed.
+    /// Accounts for the payments in every block up to `last` for good. No node of the chain may still lack that block.
     pub async fn reconcile(&self, terms: &Terms, last: u64) -> Result<()> {
         let mut first = self.first_unread(terms, last)?;
         while first <= last {
-            let (uses, read) = self.read(first..=last, |it| self.world.payments(terms, it)).await?;
-            for used in uses {
-                self.account_for(used).await?;
-            }
+            let read = self.glance(terms, first..=last).await?;
             self.book.lock().shelf().put_place(terms, read)?;
             first = read + 1;
         }
         Ok(())
     }
 
-    /// The first time, it begins some way back, in case this disk replaces a lost one.
-    pub(super) fn first_unread(&self, terms: &Terms, confirmed: u64) -> Result<u64> {
-        let book = self.book.lock();
-        if let Some(place) = book.shelf().place(terms)? {
-            return Ok(place + 1);
+    /// Accounts for the payments that it finds in the first of `blocks`, which are confirmed. Returns the last that it read.
+    pub async fn glance(&self, terms: &Terms, blocks: RangeInclusive<u64>) -> Result<u64> {
+        let (uses, read) = self.read(blocks, |it| self.world.payments(terms, it)).await?;
+        for used in uses {
+            self.account_for(used).await?;
         }
-        let place = confirmed.saturating_sub(limits::LOOK_BACK);
+        Ok(read)
+    }
+
+    /// A new disk begins some way back, in case it replaces a lost one. One of 0.5.0 must not, since that release told
+    /// the ledger of no repaid debt.
+    pub fn first_unread(&self, terms: &Terms, confirmed: u64) -> Result<u64> {
+        let book = self.book.lock();
+        let place = match book.shelf().place(terms)? {
+            Place::At(place) => return Ok(place + 1),
+            Place::New => confirmed.saturating_sub(limits::LOOK_BACK),
+            Place::Unknown => confirmed,
+        };
         book.shelf().put_place(terms, place).map(|()| place + 1)
     }
 
@@ -46,6 +54,8 @@ impl<W: World, S: Shelf> Till<W, S> {
     pub(super) async fn account_for(&self, used: Use) -> Result<()> {
         let Some(amount) = used.amount() else { return Ok(()) };
         let Use { id, payer, transaction, .. } = used;
+        // Or else an order could begin and be deposited between the ledger's answer and the debt.
+        let _reservation = Reservation::new(&self.accounted, id);
         loop {
             let record = self.book.lock().get(id)?;
             let next = match &record {

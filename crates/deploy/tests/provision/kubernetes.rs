@@ -92,14 +92,14 @@ fn a_revoked_pod_is_stopped_and_gets_no_secret_until_it_is_readmitted() {
     let store = named(NodeRole::Store, 0);
 
     let operator = cluster.credentials(Role::Operator).unwrap();
-    operator.revoked().keep_in(&root.join("operator"));
     for name in [stolen, store] {
         operator.revoke(name, operator.certificate().issued + 60).unwrap();
     }
-    operator.revoked().save().unwrap();
     let offline = Offline::open(root).unwrap();
     cluster.release(&offline, 1, &Default::default(), operator.revoked()).unwrap();
 
+    // Only `secrets/` is left to know of the revocations, and of Kubernetes.
+    fs::remove_dir_all(root.join("operator")).unwrap();
     Cluster::provision(root, None).unwrap();
     for is_lost in [false, true] {
         if is_lost {

@@ -276,11 +276,13 @@ async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
     let turn = node.replica()?.intake.turn(request.deposits.len()).await?;
     let (mut results, mut size) = (Vec::new(), 0);
     for items in request.deposits.chunks(BATCH) {
-        let parse = |item: &Item| {
+        let parse = |(item, is_used): (&Item, bool)| {
             let deposit = Deposit { code: code(&item.code)?, amount: item.nano_dollars };
-            Ok(Order { deposit, payment: payment(node, deposit.code, item.once, &item.payment) })
+            let payment = payment(node, deposit.code, item.once || is_used, &item.payment);
+            Ok(Order { deposit, payment })
         };
-        let parsed: Vec<Result<Order, Value>> = items.iter().map(parse).collect();
+        let are_used = are_used_once(node, items).await?;
+        let parsed: Vec<Result<Order, Value>> = items.iter().zip(are_used).map(parse).collect();
         let orders: Vec<Order> = parsed.iter().flatten().copied().collect();
         let mut outcomes = serve::deposit(node, &orders).await?;
         // An id has one hash with `once` and another without. These codes are funded, so asking again changes nothing.
@@ -352,6 +354,27 @@ fn payment(node: &Node, code: DepositCode, once: bool, id: &Option<String>) -> O
         true => Payment::once(&node.config.head_key, id),
         false => Payment::new(&code.commitment, id),
     })
+}
+
+/// For each item without `once`, whether its payment has been closed or has funded a code with it. It then counts as having it.
+async fn are_used_once(node: &Node, items: &[Item]) -> Result<Vec<bool>, Failure> {
+    let hash = |item: &Item| {
+        let id = named(&item.payment).filter(|_| !item.once)?;
+        Some(Payment::once(&node.config.head_key, id))
+    };
+    let hashes = Vec::from_iter(items.iter().map(hash));
+    if hashes.iter().all(Option::is_none) {
+        return Ok(vec![false; items.len()]);
+    }
+    let size = node.replica()?.current().await?.state.frontier.size();
+    let read = move |disk: &Reading| {
+        let tree = disk.tree()?;
+        let is_used = |hash: &Option<Payment>| {
+            hash.map_or(Ok(false), |it| Ok(tree.funded_by(&it, size)?.is_some()))
+        };
+        hashes.iter().map(is_used).collect()
+    };
+    node.disk.read(read).await.map_err(unavailable)
 }
 
 /// The payments that the deposits at `indexes` named.

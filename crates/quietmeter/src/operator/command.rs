@@ -246,12 +246,6 @@ impl Command {
                             file.display()
                         ));
                     }
-                    for name in cluster.shut_out()? {
-                        note(format_args!(
-                            "{name} stays revoked, and gets no keys. Once its pod and its volume claim are \
-                             gone, provision with --readmit {name}"
-                        ));
-                    }
                     print(format!("deployment {}", cluster.deployment.id()))
                 };
                 let questions = Cluster::check_declarations(&at.cluster)?;
@@ -280,6 +274,12 @@ impl Command {
                     cluster.routing_path("").display()
                 ));
                 cluster.warning.iter().for_each(note);
+                for name in cluster.shut_out()? {
+                    note(format_args!(
+                        "{name} stays revoked, and gets no keys. Once its pod and its volume claim are \
+                             gone, provision with --readmit {name}"
+                    ));
+                }
                 let strays = cluster.strays(cluster.credentials(Role::Operator)?.revoked())?;
                 for Concern { problem, advice, .. } in strays.iter().map(certificates::stray) {
                     note(format_args!("{problem}. {advice}"));

@@ -197,7 +197,9 @@ async fn a_payment_is_known_with_and_without_once_and_can_be_closed() -> Result<
         let body = json!({ "payment": payment }).to_string();
         assert_eq!(billing.post("/v1/payments/close", body).await?.1["status"], status);
     }
-    assert_eq!(pay(2, "c", true).await, "payment_used");
+    for once in [true, false] {
+        assert_eq!(pay(2, "c", once).await, "payment_used");
+    }
     assert_eq!(testbed.operator.ledger.totals().await?.deposited, 10_001);
     Ok(())
 }
