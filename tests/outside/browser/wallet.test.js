@@ -194,6 +194,8 @@ test("so it does if the reload comes before its first word", patience, async () 
   const answer = await send(page, "[sim tokens=20 delay=8s]");
   await until(() => JSON.parse(run("audit", ...cluster, "--json")).open_claims > 0);
   await page.reload();
+  // Until its receipt has come, a resumed answer points to the history.
+  await answer.locator(".cost").getByText("Cost $").waitFor();
   assert.ok((await costOf(answer)) > 0);
   assert.equal((await answer.locator(".text").textContent()).split(" ").length, 20);
   await assertExactBooks(page);
