@@ -65,5 +65,5 @@ The last is [still over its memory](bugs/waiting-replies-outgrow-gateways-memory
 
 - Nothing is written while memory is ample and callers read. Under pressure, a long answer is encrypted and written up to three times, with no sync.
 - An HTTP/2 reply of over 32 KiB waits one more round trip to its backend, and a stream of over 16 KiB sends one more frame.
-- A whole reply of over 128 KiB is copied once more. A row takes 40 bytes more.
+- A whole reply of over 128 KiB is copied once more. A row takes 30 bytes more.
 - Each waiting long answer can hold two open files.

@@ -10,4 +10,4 @@ Script: `rewound-resume-makes-stopped-download-cheap`. Found by a model that tri
 
 **Test.** `a_caller_that_resumes_far_back_and_then_stops_owes_what_it_owed_before`.
 
-**Cost.** Eight bytes for each row.
+**Cost.** None. The mark is kept in KiB, since eight more bytes for each row broke the bound on packed chats.

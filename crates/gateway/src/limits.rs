@@ -162,7 +162,7 @@ pub const CRAMPED_TAIL_BYTES: usize = 64 << 10;
 pub const ROWS_SIXTEENTHS: usize = 4;
 /// A delivered row with a tail up to this size may be packed, and is then counted as so much beside its bytes.
 pub const PACKED_TAIL_BYTES: usize = 48 << 10;
-pub const PACKED_ROW_BYTES: usize = 624;
+pub const PACKED_ROW_BYTES: usize = 614;
 /// So many blocks of one row are lowered before others get a turn. A call waits so long for that at most.
 pub const LOWERED_IN_A_ROW: usize = 32;
 pub const LOWERING_TIME: Duration = Duration::from_secs(10);

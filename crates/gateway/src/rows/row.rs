@@ -124,7 +124,7 @@ pub struct Row {
     is_resumed: bool,
     asked: Option<Instant>,
     head: Option<Arc<Head>>,
-    head_bytes: usize,
+    head_bytes: u32,
     is_events: bool,
     tail: Tail,
     pub cellar: Cellar,
@@ -137,8 +137,8 @@ pub struct Row {
     is_sought: bool,
     /// How much of the body the present or the last link has been given.
     sent: u64,
-    /// The most that an earlier link was given.
-    sent_before: u64,
+    /// The most that an earlier link was given, in KiB.
+    sent_before: u32,
     /// How much of it its caller has said that it has.
     confirmed: u64,
     /// Another call has been charged for bytes that only the next machine is known to have.
@@ -279,7 +279,7 @@ impl Row {
 
     /// All that it takes.
     pub fn memory(&self) -> usize {
-        let unpacked = ROW_BYTES + self.head_bytes + self.tail.memory();
+        let unpacked = ROW_BYTES + self.head_bytes as usize + self.tail.memory();
         self.packed.as_ref().map_or(unpacked, |it| PACKED_ROW_BYTES + it.memory())
     }
 
@@ -381,7 +381,7 @@ impl Row {
 
     /// A resume moves `sent` back, but its caller may still have those bytes.
     fn furthest(&self) -> u64 {
-        self.sent.max(self.sent_before)
+        self.sent.max(u64::from(self.sent_before) << 10)
     }
 
     pub fn has_no_reader(&self) -> bool {
@@ -408,7 +408,7 @@ impl Row {
         };
         let bytes = |(name, value): &Header| size_of::<Header>() + name.len() + value.len();
         self.is_events = head.headers.iter().any(is_stream);
-        self.head_bytes = head.headers.iter().map(bytes).sum();
+        self.head_bytes = head.headers.iter().map(bytes).sum::<usize>() as u32;
         assert!(self.head.replace(head).is_none(), "a call has one answer");
     }
 
@@ -680,7 +680,7 @@ impl Row {
             return Part::Beyond;
         } else if is_newest && (waits || self.head.is_some()) {
             assert!((kept.start..=kept.end).contains(&offset), "the answer would have a hole");
-            self.sent_before = self.furthest();
+            self.sent_before = (self.furthest() >> 10).try_into().unwrap_or(u32::MAX);
             (self.link, self.sent, self.is_resumed) = (Link::Held(turn), offset, true);
             (self.word, self.is_overdue) = ((turn, Word::None), false);
             self.has_failed_a_resume = false;
