@@ -5,7 +5,6 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
@@ -76,10 +75,11 @@ impl HandingOn {
     async fn pass(&self, shelf: &Shelf, hosts: &Hosts) -> Tally {
         let (_alone, tally) = (self.pass.lock().await, Tally::default());
         for debtor in shelf.debtors() {
-            let Some(Owed { mut records, age }) = shelf.take_owed(&debtor) else { continue };
+            let Some(Owed { debtor, mut records, age }) = shelf.take_owed(debtor) else { continue };
             while !records.is_empty() {
-                let some = records.drain(..records.len().min(RECORDS_IN_A_QUESTION)).collect();
-                self.hand_on(some, age, (shelf, hosts), &tally).await;
+                let records = records.drain(..records.len().min(RECORDS_IN_A_QUESTION)).collect();
+                let some = Owed { debtor: debtor.clone(), records, age };
+                self.hand_on(some, shelf, hosts, &tally).await;
             }
         }
         tally
@@ -87,9 +87,9 @@ impl HandingOn {
 
     async fn hand_on(
         &self,
-        records: Vec<(Id, Place)>,
-        age: Duration,
-        (shelf, hosts): (&Shelf, &Hosts),
+        Owed { debtor, records, age }: Owed,
+        shelf: &Shelf,
+        hosts: &Hosts,
         tally: &Tally,
     ) {
         let ids = Vec::from_iter(records.iter().map(|it| it.0));
@@ -101,7 +101,7 @@ impl HandingOn {
         let own = Some(hosts.own.clone()).filter(|it| it.stays());
         let wanted = COPIES.min(said.len() + own.iter().len());
         let count = |id, holders: &[Arc<Session>]| {
-            (holders.len() < COPIES).then(|| shelf.owe(id));
+            (holders.len() < COPIES).then(|| shelf.owe_again(&debtor, id));
             tally.short.fetch_add((holders.len() < wanted).into(), Relaxed);
             tally.lone.fetch_add(holders.is_empty().into(), Relaxed);
         };

@@ -62,6 +62,7 @@ struct Shared {
 
 /// The records of one segment that may be on too few disks.
 pub struct Owed {
+    pub debtor: Arc<Path>,
     pub records: Vec<(Id, Place)>,
     pub age: Duration,
 }
@@ -134,7 +135,14 @@ impl Shelf {
 
     /// Notes that too few disks have this record.
     pub fn owe(&self, id: Id) {
-        self.shared.segments.lock().iter_mut().for_each(|it| it.owe(id));
+        // It has usually just been written.
+        _ = self.shared.segments.lock().iter_mut().rev().any(|it| it.owe(id));
+    }
+
+    /// The same, for one whose segment is known.
+    pub fn owe_again(&self, debtor: &Arc<Path>, id: Id) {
+        let mut segments = self.shared.segments.lock();
+        segments.iter_mut().find(|it| Arc::ptr_eq(&it.path, debtor)).map(|it| it.owe(id));
     }
 
     /// From now on it owes all that it has or gets, and takes no other gateway's record.
@@ -152,10 +160,10 @@ impl Shelf {
         debtors.iter().rev().map(|it| it.path.clone()).collect()
     }
 
-    /// What one of them owes. It then owes that no more, unless it is [told so](Self::owe) again.
-    pub fn take_owed(&self, debtor: &Path) -> Option<Owed> {
+    /// What one of them owes. It then owes that no more, unless it is [told so](Self::owe_again) again.
+    pub fn take_owed(&self, debtor: Arc<Path>) -> Option<Owed> {
         let mut segments = self.shared.segments.lock();
-        let segment = segments.iter_mut().find(|it| *it.path == *debtor)?;
-        Some(Owed { records: segment.take_owed(), age: segment.age(Instant::now()) })
+        let segment = segments.iter_mut().find(|it| it.path == debtor)?;
+        Some(Owed { debtor, records: segment.take_owed(), age: segment.age(Instant::now()) })
     }
 }

@@ -96,9 +96,11 @@ impl Segment {
         self.offset_of(id).is_some()
     }
 
-    /// It does nothing unless it has that record.
-    pub fn owe(&mut self, id: Id) {
-        self.owed_from = self.offset_of(id).into_iter().chain(self.owed_from).min();
+    /// False, with nothing done, if it lacks that record.
+    pub fn owe(&mut self, id: Id) -> bool {
+        let at = self.offset_of(id);
+        self.owed_from = at.into_iter().chain(self.owed_from).min();
+        at.is_some()
     }
 
     pub fn owe_all(&mut self) {

@@ -18,8 +18,10 @@ fn by_hand(dir: &Path, quota: u64) -> (Shelf, Writer) {
 
 /// Returns whether the shelf then has it.
 fn write(shelf: &Shelf, writer: &mut Writer, record: &[u8], age: Duration, now: Instant) -> bool {
-    _ = writer.step(&[(record, age)], now);
-    shelf.has(label(record).unwrap().0)
+    let mut is_written = [false];
+    _ = writer.step(&[(record, age)], &mut is_written, now);
+    assert_eq!(shelf.has(label(record).unwrap().0), is_written[0]);
+    is_written[0]
 }
 
 fn body(shelf: &Shelf, token: u8) -> Option<Vec<u8>> {
@@ -61,9 +63,9 @@ fn a_record_stays_for_a_day_while_there_is_room_and_never_for_under_ten_minutes(
     assert!(!write(&shelf, &mut writer, &record(10, b""), NEW, minute(9)) && kept().len() == 10);
     assert!(write(&shelf, &mut writer, &record(10, b""), NEW, minute(10)));
     assert_eq!(kept(), Vec::from_iter(1..=10));
-    writer.step(&[], minute(5) + PARKED_TIME).unwrap();
+    writer.step(&[], &mut [], minute(5) + PARKED_TIME).unwrap();
     assert_eq!(kept(), Vec::from_iter(6..=10));
-    writer.step(&[], minute(10) + PARKED_TIME).unwrap();
+    writer.step(&[], &mut [], minute(10) + PARKED_TIME).unwrap();
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
 
@@ -71,10 +73,12 @@ fn a_record_stays_for_a_day_while_there_is_room_and_never_for_under_ten_minutes(
 fn a_second_process_waits_for_the_directory_and_says_that_it_may_have_more() {
     let (dir, now) = (tempfile::tempdir().unwrap(), Instant::now());
     let [(_, mut first), (shelf, mut second)] = [(); 2].map(|()| by_hand(dir.path(), 1 << 30));
-    first.step(&[(&record(1, b"first"), NEW)], now).unwrap();
-    assert!(second.step(&[(&record(2, b""), NEW)], now).is_err() && shelf.is_unread());
+    first.step(&[(&record(1, b"first"), NEW)], &mut [false], now).unwrap();
+    assert!(
+        second.step(&[(&record(2, b""), NEW)], &mut [false], now).is_err() && shelf.is_unread()
+    );
     drop(first);
-    second.step(&[], now).unwrap();
+    second.step(&[], &mut [], now).unwrap();
     assert!(!shelf.is_unread() && body(&shelf, 1).unwrap() == b"first");
 }
 
@@ -85,7 +89,7 @@ fn a_segment_of_format_1_opens() {
     let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/parked-1");
     fs::copy(fixture, dir.path().join("000000000000")).unwrap();
     let ((shelf, mut writer), token) = (by_hand(dir.path(), 1 << 30), Token([1; 16]));
-    writer.step(&[], Instant::now()).unwrap();
+    writer.step(&[], &mut [], Instant::now()).unwrap();
     let (deed, body) = open(token, shelf.places(Name::of(token))[0].read().unwrap()).unwrap();
     let crate::rows::deed::End::Whole(trailers) = deed.end else { panic!("it was whole") };
     assert!(deed.head.status == 200 && *body == *b"kept" && (deed.start, deed.turn) == (0, 1));
@@ -99,14 +103,12 @@ fn a_record_that_is_handed_on_keeps_its_age_and_displaces_no_younger_one() {
     let kept = |shelf: &Shelf| Vec::from_iter((0..99).filter(|it| body(shelf, *it).is_some()));
     for (hours, is_taken) in [(5, true), (9, true), (0, true), (20, false), (7, true)] {
         let record = record(hours, b"");
-        for _twice in 0..2 {
-            assert_eq!(write(&shelf, &mut writer, &record, hour * hours.into(), now), is_taken);
-        }
+        assert_eq!(write(&shelf, &mut writer, &record, hour * hours.into(), now), is_taken);
     }
     assert_eq!(kept(&shelf), [0, 5, 7]);
     drop(writer);
     let (shelf, mut writer) = by_hand(dir.path(), 1 << 30);
-    [now, now + 18 * hour].into_iter().for_each(|at| writer.step(&[], at).unwrap());
+    [now, now + 18 * hour].into_iter().for_each(|at| writer.step(&[], &mut [], at).unwrap());
     assert_eq!(kept(&shelf), [0, 5]);
 }
 
@@ -134,7 +136,7 @@ fn a_shelf_owes_what_it_is_told_to_and_everything_once_its_gateway_stops() {
     let records = [1, 2, 3].map(|it| record(it, b""));
     let ids = records.each_ref().map(|it| label(it).unwrap().0);
     let owed = || {
-        let owed = shelf.debtors().into_iter().flat_map(|it| shelf.take_owed(&it).unwrap().records);
+        let owed = shelf.debtors().into_iter().flat_map(|it| shelf.take_owed(it).unwrap().records);
         Vec::from_iter(owed.map(|it| it.0))
     };
     assert!(records[..2].iter().all(|it| write(&shelf, &mut writer, it, NEW, now)));

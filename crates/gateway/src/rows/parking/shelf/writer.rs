@@ -76,7 +76,8 @@ impl Writer {
             let batch = Vec::from_iter(first.into_iter().chain(orders.try_iter()));
             let records = Vec::from_iter(batch.iter().map(|it| (&*it.record, it.age)));
             *self.shared.busy_since.lock() = Some(Instant::now());
-            let outcome = self.step(&records, Instant::now());
+            let mut are_written = vec![false; batch.len()];
+            let outcome = self.step(&records, &mut are_written, Instant::now());
             *self.shared.busy_since.lock() = None;
             // An exact figure would show the length of a lone answer.
             used.set(self.used().next_multiple_of(SEGMENT_BYTES) as f64);
@@ -85,15 +86,22 @@ impl Writer {
             {
                 tracing::warn!("cannot park answers in {}: {error}", self.dir.display());
             }
-            for Order { record, origin, done, .. } in batch {
+            for (Order { record, origin, done, .. }, is_written) in
+                batch.into_iter().zip(are_written)
+            {
                 self.shared.queued[origin as usize].fetch_sub(record.len(), SeqCst);
-                self.has(&record).then(|| done.send(()));
+                is_written.then(|| done.send(()));
             }
         }
     }
 
-    /// Writes as many of the records as it can, each with its age. It fails if it has no room for a new one.
-    pub fn step(&mut self, records: &[(&[u8], Duration)], now: Instant) -> io::Result<()> {
+    /// Writes as many of the records as it can, each with its age, and says which. It fails if it has no room for a new one.
+    pub fn step(
+        &mut self,
+        records: &[(&[u8], Duration)],
+        are_written: &mut [bool],
+        now: Instant,
+    ) -> io::Result<()> {
         let is_new = self.lock.is_none();
         let disk = rustix::fs::fstatvfs(self.directory(now)?)?;
         let free = disk.f_bavail.saturating_mul(disk.f_frsize);
@@ -101,16 +109,17 @@ impl Writer {
         while self.drop_oldest_by(now)? {}
         for age in BTreeSet::from_iter(records.iter().map(|it| rounded(it.1))) {
             let (mut bytes, mut taken) = (0, Vec::new());
-            for (record, _) in records.iter().filter(|it| rounded(it.1) == age) {
-                if !self.has(record)
-                    && self.make_room(bytes + record.len() as u64, age, quota, now)?
-                {
+            for (at, (record, _)) in records.iter().enumerate().filter(|it| rounded(it.1.1) == age)
+            {
+                if self.make_room(bytes + record.len() as u64, age, quota, now)? {
                     bytes += record.len() as u64;
-                    taken.push(*record);
+                    taken.push(at);
                 }
             }
             if !taken.is_empty() {
-                self.append(&taken, age, SEGMENT_BYTES.min(quota / SEGMENTS_IN_A_QUOTA), now)?;
+                let some = Vec::from_iter(taken.iter().map(|at| records[*at].0));
+                self.append(&some, age, SEGMENT_BYTES.min(quota / SEGMENTS_IN_A_QUOTA), now)?;
+                taken.into_iter().for_each(|at| are_written[at] = true);
             }
         }
         if self.kept_beside(Duration::ZERO, now) + LEAST_RECORD_BYTES as u64 > quota {
@@ -122,11 +131,6 @@ impl Writer {
             file.write_all(FORMAT).and_then(|()| file.sync_data())?;
         }
         Ok(())
-    }
-
-    fn has(&self, record: &[u8]) -> bool {
-        let (id, _) = label(record).expect("it was checked");
-        self.shared.segments.lock().iter().any(|it| it.has(id))
     }
 
     /// Locks and reads it at first, and again if it has been deleted. It forgets segments that have been.
