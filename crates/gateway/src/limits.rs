@@ -212,8 +212,6 @@ pub const PARKED_READS: usize = 2;
 /// A file of them is full at this size, or at one part in so many of their room.
 pub const SEGMENT_BYTES: u64 = 64 << 20;
 pub const SEGMENTS_IN_A_QUOTA: u64 = 32;
-/// Rows whose callers may lack them stay past their half minute in one part in so many of the room, however full it is.
-pub const DOUBTED_ROOM_SHARE: usize = 2;
 /// A delivered row stays past its half minute while rows take under one part in so many of their room,
 pub const SPARE_ROOM_SHARE: usize = 3;
 /// with its own memory counted so many times, so that long answers go first.

@@ -20,9 +20,9 @@ use crate::cause::Cause;
 use crate::exchange::Trailers;
 use crate::http::Header;
 use crate::limits::{
-    ASKING_PERIOD, DOUBTED_ROOM_SHARE, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME, OWED_TAIL_BYTES,
-    PACKED_ROW_BYTES, PACKED_TAIL_BYTES, PARKED_BYTES, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES,
-    ROW_BYTES, SPARE_ROOM_SHARE, SPARE_ROW_WEIGHT, TAIL_BYTES,
+    ASKING_PERIOD, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME, OWED_TAIL_BYTES, PACKED_ROW_BYTES,
+    PACKED_TAIL_BYTES, PARKED_BYTES, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES, ROW_BYTES,
+    SPARE_ROOM_SHARE, SPARE_ROW_WEIGHT, TAIL_BYTES,
 };
 use crate::scratch::BLOCK_BYTES;
 
@@ -582,22 +582,17 @@ impl Row {
         }
     }
 
-    /// Until when it stays though its time is up, if rows take `used` of their `room`, and those in doubt
-    /// that stay so take `doubted`. Its caller may be cut off, and then cannot ask (A2, A6).
-    pub fn overtime(&self, now: Instant, [used, doubted, room]: [usize; 3]) -> Option<Instant> {
+    /// Until when it stays though its time is up. Its caller may be cut off, and
+    /// then cannot ask (A2, A6). The only copy stays whatever it takes, and new calls are refused instead (A7).
+    pub fn overtime(&self, now: Instant, usage: [usize; 2]) -> Option<Instant> {
         let Link::Lost { latest, .. } = self.link else { return None };
-        let is_worth_it = match self.is_in_doubt() {
-            // Its going would be the gateway's own fault. New calls are refused for the room instead (A7).
-            true if !self.is_delivered() || self.stored != Stored::No => true,
-            true => used < room || doubted < room / DOUBTED_ROOM_SHARE,
-            false => self.fits_spare([used, doubted, room]) && self.place().is_none(),
-        };
+        let is_worth_it = self.is_in_doubt() || (self.fits_spare(usage) && self.place().is_none());
         (self.is_paid && !self.is_closed() && is_worth_it && now < latest)
             .then(|| latest.min(now + RESUME_TIME))
     }
 
-    /// Whether memory has room to spare for it, by the same figures.
-    pub fn fits_spare(&self, [used, _, room]: [usize; 3]) -> bool {
+    /// Whether memory has room to spare for it, if rows have `used` so much of their `room`.
+    pub fn fits_spare(&self, [used, room]: [usize; 2]) -> bool {
         used + SPARE_ROW_WEIGHT * self.memory() < room / SPARE_ROOM_SHARE
     }
 

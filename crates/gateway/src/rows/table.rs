@@ -52,8 +52,6 @@ struct Shard {
 /// The memory of all rows of one kind.
 struct Room {
     used: AtomicUsize,
-    /// The part of that which rows in doubt took when they were last given overtime.
-    doubted: AtomicUsize,
     limit: AtomicUsize,
     /// What one tail may take at present.
     level: AtomicUsize,
@@ -67,8 +65,8 @@ impl Room {
     }
 
     /// As [`Row::overtime`] takes it.
-    fn usage(&self) -> [usize; 3] {
-        [&self.used, &self.doubted, &self.limit].map(|it| it.load(Relaxed))
+    fn usage(&self) -> [usize; 2] {
+        [&self.used, &self.limit].map(|it| it.load(Relaxed))
     }
 }
 
@@ -90,8 +88,6 @@ struct Shared {
     tap: Weak<Tap>,
     /// When its shard will review it.
     review: Option<Instant>,
-    /// Its part of [`Room::doubted`].
-    doubted: usize,
 }
 
 /// The time by the runtime's clock, which tests can move.
@@ -104,7 +100,6 @@ impl Table {
     pub fn new() -> Self {
         let room = || Room {
             used: 0.into(),
-            doubted: 0.into(),
             limit: usize::MAX.into(),
             level: TAIL_BYTES.into(),
             space: OnceLock::new(),
@@ -156,7 +151,6 @@ impl Table {
             reader: None,
             tap: Weak::new(),
             review,
-            doubted: 0,
         }
         .into();
         Arc::new(Entry { token, room, shared })
@@ -399,13 +393,9 @@ impl Entry {
 
     /// When the row goes, with any overtime, if it has no link.
     fn review(&self, shared: &mut Shared, then: Instant) -> Option<Instant> {
-        let doubted = &self.room.doubted;
-        doubted.fetch_sub(std::mem::take(&mut shared.doubted), Relaxed);
         let (row, at) = (&shared.row, shared.row.goes_at()?);
         let overtime = row.overtime(then, self.room.usage()).filter(|_| at <= then);
         if overtime.is_some() && row.is_in_doubt() {
-            shared.doubted = row.memory();
-            doubted.fetch_add(shared.doubted, Relaxed);
             self.change_locked(shared, Row::set_overdue);
         }
         overtime.or(Some(at))
@@ -619,10 +609,8 @@ fn wait<T>(slot: &mut Option<Waker>, task: &Waker) -> Poll<T> {
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        let Shared { row, doubted, .. } = self.shared.get_mut();
-        for (count, own) in [(&self.room.used, row.memory()), (&self.room.doubted, *doubted)] {
-            assert!(count.fetch_sub(own, Relaxed) >= own, "every change of a row is counted");
-        }
+        let own = self.shared.get_mut().row.memory();
+        assert!(self.room.used.fetch_sub(own, Relaxed) >= own, "every change of a row is counted");
     }
 }
 

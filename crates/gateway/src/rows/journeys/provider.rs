@@ -393,7 +393,7 @@ impl Provider {
         }
         if row.goes_at().is_some_and(|at| at <= now) {
             let used = if world.now < self.gateways[at].short_until { 1 << 30 } else { 0 };
-            if row.overtime(now, [used, used, 1 << 30]).is_none() {
+            if row.overtime(now, [used, 1 << 30]).is_none() {
                 if world.now >= kept.linked_at + STALL && !self.has_a_copy(spend) {
                     world.truth.excuse(spend, Excuse::AwayTooLong);
                 }
