@@ -234,6 +234,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [One machine](finality.md) that decides when a charge is final.
 - [Parking answers on disks](parking.md), so that they outlive their gateways.
 - [Finding a parked answer by its name](finding-parked-answers.md), through stops, bursts and replaced machines.
+- [Settling only once an answer is confirmed or parked](settling-later.md): two attempts, and why neither was kept.
 - [A repeat collects its answer](collecting.md), so that a call need not wait out an outage.
 - [One record of a call](one-record.md), from which a repeat collects or is refused.
 - [An expected failure must fail for its reason](expected-failures.md).

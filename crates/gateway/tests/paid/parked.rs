@@ -94,6 +94,17 @@ async fn an_answer_is_parked_if_its_connection_only_closes_as_a_tunnels_does() {
     assert_eq!(turns.next(RESUME_PATH, 0).to(&on_a_copy_of(&rig, &dir).await).await.body, "job");
 }
 
+/// A known issue: it is lost if both machines fail now.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "no disk has it")]
+async fn an_answer_that_only_a_relay_or_a_proxy_has_is_parked_before_it_is_charged() {
+    let (rig, gateway) = Rig::start().await;
+    let reply = Turns::of(&rig, &gateway, job()).0.to(&gateway).await;
+    let parked = parked_in(&dir_of(&rig, &gateway));
+    assert!(rig.charge(&reply) > BASE_FEE);
+    assert!(!parked.is_empty(), "it is charged, and no disk has it");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_answer_with_no_link_is_parked_before_it_is_charged() {
     let stage @ Stage { rig, gateway, .. } = &Stage::start("").await;
