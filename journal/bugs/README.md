@@ -43,6 +43,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A call that left just before an outage could not be collected](call-that-left-just-before-outage-cannot-be-collected.md)
 - [A changed limit called a payment invalid that had been taken](changed-limit-disowns-a-payment.md)
 - [A collected answer had the first try's JSON-RPC id](collected-answer-has-the-earlier-rpc-id.md)
+- [`connect()` hung under gevent](connect-hangs-under-gevent.md)
 - [`connect()` sent OpenAI's SDK to another route](connect-sends-openais-sdk-to-another-route.md)
 - [A wallet and its copy each topped up](copied-wallet-tops-up-twice.md)
 - [A date that was put right lost a paid answer](corrected-date-loses-answer-and-pays-twice.md)
@@ -64,6 +65,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A full disk made a paused download cost its price](full-gateway-disk-charges-paused-download.md)
 - [A closed line made half a download cost its price](closed-line-makes-broken-download-cost-its-price.md)
 - [With slow disks, the new bound on claims refused most of a light load](slow-store-disks-refuse-calls.md)
+- [A call on a socket hung on a refusal with no id](socket-call-hangs-on-refusal-without-id.md)
 - [A starved store node did little but its own upkeep](starved-node-does-only-upkeep.md)
 - [A stall of the store failed jobs that never ran as "may have run"](store-stall-fails-unrun-jobs-with-homes.md)
 - [A reply that died with its backend's machine cost its price](vanished-server-makes-broken-reply-cost-its-price.md)

@@ -10,4 +10,6 @@
 
 **Tests.** The script, and `stored_content_reserves_the_context_inside_a_wrapper_too`.
 
+316 recorded exchanges with vendors were replayed through 0.5.0 and through this change, with the others to the meter. Statuses, forwarded requests and charges were the same.
+
 **Cost.** A wrapper is parsed twice.

@@ -47,7 +47,8 @@ class _Proxy(NamedTuple):
 
 
 _proxies: dict[tuple[str, ...], _Proxy] = {}
-_lock = threading.Lock()
+# Starting the proxy can itself fork and run these hooks, as it does under gevent.
+_lock = threading.RLock()
 os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release)
 
 

@@ -13,6 +13,7 @@ use futures_util::{FutureExt, SinkExt, Stream, StreamExt};
 use http::StatusCode;
 use parking_lot::Mutex;
 use quietmeter_confine::confined_task;
+use quietmeter_meter::scan::{entries, items};
 use quietmeter_meter::socket::SUBSCRIBE;
 use quietmeter_wallet::hosting::{Desk, Stay};
 use quietmeter_wallet::{Heard, Request, Session, Wallet, limits};
@@ -232,13 +233,18 @@ fn answer_to(request: &Value, status: StatusCode, body: &[u8]) -> String {
     let has_an_id = |it: &Value| !it["id"].is_null();
     let names_a_call =
         |it: &Value| it.as_array().map_or(has_an_id(it), |all| all.iter().any(has_an_id));
-    let is_json = matches!(body.trim_ascii_start(), [b'{' | b'[', ..] | [0xef, 0xbb, 0xbf, ..]);
-    if status.is_success() && (is_json || !names_a_call(request)) {
+    let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let mut members = items(json).chain([json]).flat_map(entries);
+    let answers_one = members.any(|(key, value)| key == b"id" && value != b"null");
+    if status.is_success() && (answers_one || !names_a_call(request)) {
         return String::from_utf8_lossy(body).into();
     }
     match serde_json::from_slice::<Value>(body).unwrap_or_default() {
-        said if said[0].get("id").is_some() => String::from_utf8_lossy(body).into(),
+        said if said.is_array() && (answers_one || !names_a_call(request)) => {
+            String::from_utf8_lossy(body).into()
+        }
         said if said["error"]["code"].is_i64() => errors(request, &said["error"]),
+        said if said[0]["error"]["code"].is_i64() => errors(request, &said[0]["error"]),
         _ => errors(
             request,
             &own_error(FINAL, &format!("the provider answered {status}, with no result")),
@@ -333,11 +339,15 @@ mod tests {
     fn a_call_gets_an_answer_under_its_id_even_if_its_reply_has_none() {
         let (call, notice) = (json!({"id": 7, "method": "m"}), json!({"method": "m"}));
         for (request, at) in [(call.clone(), ""), (json!([call]), "/0")] {
-            for body in ["", "\n", "OK"] {
+            let limited = r#"{"id":null,"error":{"code":-32005}}"#;
+            let (none, errors) = (["", "\n", "OK", "{}", "[]"], [limited, &format!("[{limited}]")]);
+            let bodies =
+                none.map(|it| (it, FINAL)).into_iter().chain(errors.map(|it| (it, -32005)));
+            for (body, code) in bodies {
                 let answer = answer_to(&request, StatusCode::OK, body.as_bytes());
                 let answer: Value = serde_json::from_str(&answer).unwrap_or_default();
                 let answer = answer.pointer(at).unwrap_or(&answer);
-                assert_eq!((&answer["id"], &answer["error"]["code"]), (&7.into(), &FINAL.into()));
+                assert_eq!((&answer["id"], &answer["error"]["code"]), (&7.into(), &code.into()));
             }
         }
         let result = r#"{"id":7,"result":NaN}"#;
