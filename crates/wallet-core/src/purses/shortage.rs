@@ -194,6 +194,10 @@ impl Purses {
         let has_room = self.common.listing.purses.len() < limits::PURSES;
         let soon = means.common + means.own.iter().map(|it| it.0).sum::<u64>();
         if soon >= wanted && soon > means.common && has_room {
+            // A closing would take back what was drawn for that call, which would then draw it again.
+            if self.is_serving_a_call_before(tick) {
+                return Progress::Done;
+            }
             if !self.calls.may_close_own(id) {
                 self.turn_away(id, Unpaid::Stuck);
                 return Progress::Done;
@@ -234,6 +238,13 @@ impl Purses {
             self.turn_away(id, Unpaid::Short);
         }
         Progress::Done
+    }
+
+    /// Whether a lane is being made for a call that came before `tick`.
+    fn is_serving_a_call_before(&self, tick: Tick) -> bool {
+        let is_earlier = |need: &u64| self.calls.oldest(*need).is_some_and(|it| it.1.tick < tick);
+        let mut earlier = self.calls.needs().into_iter().filter(is_earlier);
+        earlier.any(|need| self.coming(need) > 0 || self.will_multiply(need, 1))
     }
 
     /// For a device whose calls take turns at too few lanes. It closes a purse that has more than all of its own.

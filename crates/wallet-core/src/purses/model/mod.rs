@@ -15,6 +15,7 @@ mod directory;
 mod figures;
 mod forks;
 mod homes;
+mod mixed;
 mod payouts;
 mod reopening;
 mod rooms;
