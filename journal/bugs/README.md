@@ -65,6 +65,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A full disk made a paused download cost its price](full-gateway-disk-charges-paused-download.md)
 - [A closed line made half a download cost its price](closed-line-makes-broken-download-cost-its-price.md)
 - [With slow disks, the new bound on claims refused most of a light load](slow-store-disks-refuse-calls.md)
+- [A small wallet failed a waiting call, after closing its purse in a circle](small-wallet-fails-waiting-call.md)
 - [A call on a socket hung on a refusal with no id](socket-call-hangs-on-refusal-without-id.md)
 - [A starved store node did little but its own upkeep](starved-node-does-only-upkeep.md)
 - [A stall of the store failed jobs that never ran as "may have run"](store-stall-fails-unrun-jobs-with-homes.md)
@@ -507,6 +508,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The waits of a call, measured against the manual](waits-against-the-manual.md). Not wholly fixed
 - [A wallet gave up answers that it could still have had](wallet-gives-paid-answers-up.md)
 - [The web wallet stated what it did not know, and took fees in silence](web-wallet-states-wrong-figures.md)
+- [A wide look-up missed a record that the home still had](wide-look-up-misses-the-homes-record.md)
 - [`withdraw` took only a part, or gave a false reason for failing](withdraw-all.md)
 - [A paid answer could not be collected once its model was withdrawn](withdrawn-model-strands-paid-answer.md)
 - [`words` showed one wallet of several](words-show-one-wallet.md)

@@ -37,7 +37,7 @@ impl Refunds {
             return Err(Refusal::new(Code::TooOld, cause));
         }
         let generation = generation.unwrap_or_else(|| self.generation_of(*epochs.start()));
-        if self.is_barred(generation, (nullifier, home), *epochs.end(), holder).await? {
+        if self.is_barred(generation, (nullifier, home), epochs.clone(), holder).await? {
             // The second claim may have come meanwhile. If not, only a cancel frees the ticket.
             let cause = "nothing is charged to this ticket, but its home may have let a call start; only a built-in call takes it now";
             return find().await?.ok_or_else(|| Refusal::new(Code::TicketBarred, cause));
@@ -62,7 +62,7 @@ impl Refunds {
             return refusal;
         }
         let (generation, ticket) = (self.generation_of(claim.floor), (claim.nullifier, Some(home)));
-        match self.is_barred(generation, ticket, claim.epoch, holder).await {
+        match self.is_barred(generation, ticket, claim.epoch..=claim.epoch, holder).await {
             Ok(false) => refusal,
             Ok(true) => self.unless_spent(claim, refusal, holder).await,
             Err(unknown) => unknown,
@@ -98,7 +98,7 @@ impl Refunds {
         &self,
         generation: Generation,
         (nullifier, home): (Nullifier, Option<Home>),
-        epoch: Epoch,
+        epochs: RangeInclusive<Epoch>,
         holder: &Holder,
     ) -> Result<bool, Refusal> {
         let store = &self.era(generation)?.store;
@@ -108,8 +108,10 @@ impl Refunds {
             None => store.live_homes(),
         };
         let _room = self.room(holder)?;
-        let ask = |home| store.look_up_at(home, nullifier, epoch);
-        let mut answers = FuturesUnordered::from_iter(homes.into_iter().map(ask));
+        // H2: one search covers an epoch and the one before, and a home keeps three.
+        let ends = epochs.rev().step_by(2).take(2);
+        let ask = |home| ends.clone().map(move |end| store.look_up_at(home, nullifier, end));
+        let mut answers = FuturesUnordered::from_iter(homes.into_iter().flat_map(ask));
         // A ticket has one home, so the silence of others counts only if none knows it.
         let mut otherwise = Ok(false);
         while let Some(answer) = answers.next().await {
