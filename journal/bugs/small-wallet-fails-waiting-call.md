@@ -12,4 +12,4 @@
 
 **Test.** `a_later_call_does_not_close_the_purse_that_was_drawn_for_an_earlier_one`, on 100 seeds. It stands in for the script, which showed the bug in about one try of two.
 
-**Cost.** None for a wallet that has enough for its calls.
+**Cost and limits.** None for a wallet that has enough for its calls. The script's wallet fails no call in six tries, but still files 33 to 46 pages in 10 s, since its largest calls each need nearly all of its money.
