@@ -38,6 +38,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A burst of deposits deposed healthy leaders](burst-of-deposits-deposes-leaders.md)
 - [A busy gateway forgot answers that were in flight](busy-gateway-forgets-answer.md)
 - [A backend that died during a long download was paid in full](backend-death-charges-long-download.md)
+- [A few large uploads hold up their relay's long prompts](few-uploaders-stall-long-prompts.md). Open
 - [A resume that went far back made a stopped download cheap](rewound-resume-makes-stopped-download-cheap.md)
 - [A late stop destroyed an answer that had been charged](late-stop-destroys-answer.md)
 - [A call that left just before an outage could not be collected](call-that-left-just-before-outage-cannot-be-collected.md)

@@ -207,3 +207,17 @@ async fn a_source_that_floods_or_dawdles_gets_no_others_request_refused() {
         assert_eq!(honest.served.len(), 80, "{honest:?}");
     }
 }
+
+/// Known issue. All prompts come while the large ones are still arriving, so the gateway is idle.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a prompt has waited")]
+async fn a_prompt_does_not_wait_for_its_relays_large_uploads() {
+    let rig = Rig::start();
+    let large = rig.offer(1, (500, Duration::from_millis(12)), repeat_n(0, 20));
+    let (large, prompts) = tokio::join!(large, rig.offer(1, (2, PROMPT.1), repeat_n(200_000, 25)));
+    assert_eq!([&large, &prompts].map(|it| it.served.len()), [20, 25]);
+    assert!(
+        prompts.served.iter().all(|(_, took)| took.as_millis() < 500),
+        "a prompt has waited: {prompts:?}"
+    );
+}
