@@ -70,6 +70,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A call on a socket hung on a refusal with no id](socket-call-hangs-on-refusal-without-id.md)
 - [A starved store node did little but its own upkeep](starved-node-does-only-upkeep.md)
 - [A stall of the store failed jobs that never ran as "may have run"](store-stall-fails-unrun-jobs-with-homes.md)
+- [Three more ways in which a repeat paid again](three-ways-round-the-one-record.md)
 - [A reply that died with its backend's machine cost its price](vanished-server-makes-broken-reply-cost-its-price.md)
 - [A download that broke after an hour cost its whole price](late-break-costs-whole-price.md)
 - [A tool could be charged after a stream that its path names had ended](path-named-session-outlives-its-stream.md)

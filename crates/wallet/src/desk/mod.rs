@@ -4,6 +4,7 @@ mod receipts;
 mod refusal;
 
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
@@ -20,7 +21,7 @@ use self::receipts::Receipts;
 pub use self::refusal::Refusal;
 use crate::home::blocking;
 use crate::pay::bookmark::Bookmark;
-use crate::pay::once::{Guest, Host, Stay};
+use crate::pay::once::{Guest, Host, Stay, Unfinished};
 use crate::platform::{Instant, timeout};
 use crate::{Answer, Receipt, Wallet, limits};
 use quietmeter_client::read_ahead::read_ahead;
@@ -99,7 +100,8 @@ impl Desk {
             }
             let answer = self.wallet.begin_call(&request, Some(guest)).await?;
             // The app has the start of a model's stream, and its user may well ask anew at once.
-            is_guarded = !answer.is_free() && !answer.is_a_models_stream() || answer.is_collected();
+            let is_a_new_stream = answer.is_a_models_stream() && !answer.is_collected();
+            is_guarded = !answer.is_free() && (!is_a_new_stream || guest.likeness.is_named);
             answer.is_of_a_job_that_may_have_run().then(|| guest.cut());
             let guest = is_guarded.then(|| guest.clone());
             self.pass_on(answer, guest, wants_the_cost, receipt).await
@@ -179,6 +181,8 @@ impl Desk {
         wants_the_cost: bool,
         receipt: Option<oneshot::Sender<Receipt>>,
     ) -> Result<Response<Content>> {
+        // An app that leaves before the end of what it came back for may come again.
+        let mut unfinished = Unfinished(guest.clone().filter(|_| answer.is_collected()));
         let (mut held, mut bytes, mut has_ended) = (Vec::new(), 0, false);
         let began = Instant::now();
         while let Some(time) = answer.holding_time(bytes, wants_the_cost).filter(|_| !has_ended) {
@@ -187,7 +191,7 @@ impl Desk {
             else {
                 break;
             };
-            let chunk = chunk?;
+            let chunk = chunk.inspect_err(|_| unfinished.end())?;
             (bytes, has_ended) = (bytes + chunk.as_ref().map_or(0, Bytes::len), chunk.is_none());
             held.extend(chunk.map(Ok));
         }
@@ -217,7 +221,8 @@ impl Desk {
                 let _kept = &work;
             })
             .inspect_err(move |_| guest.iter().for_each(Guest::cut));
-        Ok(response.map(|()| Content::Pieces(stream::iter(held).chain(rest).boxed())))
+        let end = stream::poll_fn(move |_| (unfinished.end(), Poll::Ready(None)).1);
+        Ok(response.map(|()| Content::Pieces(stream::iter(held).chain(rest).chain(end).boxed())))
     }
 
     async fn read(&self, request: http::Request<Bytes>) -> Result<Request> {

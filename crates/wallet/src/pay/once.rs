@@ -232,6 +232,21 @@ impl Drop for Stay {
     }
 }
 
+/// Dropped before its end, it leaves the lost call that its guest has taken to the next repeat.
+pub(crate) struct Unfinished(pub Option<Guest>);
+
+impl Unfinished {
+    pub fn end(&mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        self.0.iter().for_each(Guest::lose);
+    }
+}
+
 /// The stay of a caller that has no proxy, on a roll of its own. It needs one only while it collects an answer.
 pub(super) struct LoneStay(Wallet, Option<Stay>);
 
@@ -316,15 +331,9 @@ impl Caller {
 
     /// Does `work` on a lost call that it takes or has taken. If its app leaves meanwhile, that call stays lost.
     pub(super) async fn keeping_its_call<T>(&self, work: impl Future<Output = T>) -> T {
-        struct Unfinished<'a>(Option<&'a Guest>);
-        impl Drop for Unfinished<'_> {
-            fn drop(&mut self) {
-                self.0.inspect(|guest| guest.lose());
-            }
-        }
-        let mut unfinished = Unfinished(self.guest.as_ref());
+        let mut unfinished = Unfinished(self.guest.clone());
         let done = work.await;
-        unfinished.0.take();
+        unfinished.end();
         done
     }
 

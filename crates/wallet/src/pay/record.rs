@@ -135,7 +135,9 @@ impl Drop for Record {
         };
         // A repeat that has had none of the answer has changed nothing.
         let was_left = !trail.is_put_off() && !trail.is_collecting();
-        if !was_left || trail.is_unheard() {
+        // An outage may just have begun. A repeat with the same name can always be given this answer.
+        let is_lost = !was_left || self.caller.likeness.is_named;
+        if is_lost || trail.is_unheard() {
             self.caller.guest.iter().for_each(|guest| guest.lose());
         }
         if tokio::runtime::Handle::try_current().is_err() {
@@ -144,7 +146,7 @@ impl Drop for Record {
         let (wallet, block, saving) =
             (self.wallet.clone(), self.block, self.saving(Some(&trail), was_left));
         self.wallet.pursuits.spawn(async move {
-            if trail.goes_on_unstopped().await && saving.await.is_ok() {
+            if (is_lost || trail.goes_on_unstopped().await) && saving.await.is_ok() {
                 stop_until_it_is_taken(&wallet, &trail, block).await
             }
         });
