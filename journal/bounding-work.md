@@ -82,6 +82,6 @@ The next thing to try is a tag in the request's clear bytes that only the resume
 
 - **A starved store is not prompt again in 3 s** if its calm load is near its capacity, as in `overloaded-store-serves-nothing`. Its last form has not been tried there.
 - **The first seconds of a sudden rush** are served late and in waves, since the limit waits to be sure.
-- **A cluster with under 1% of a core for each node** still does not heal in two minutes. Rests between walks, and taking a node's own lateness off its peers' silence, were not enough. The time limits of dials and of the ledger's elections do not allow for lateness yet.
+- **A cluster with under 1% of a core for each node** can still take over two minutes to heal. With rests between walks and lateness taken off silences, it healed in 74 s in one run, and not in 120 s in another on a quick build. The time limits of dials and of the ledger's elections do not allow for lateness yet.
 - **Retries outlast a rush of long prompts.** A gateway says that it has a rush only from 1,000 refusals a second.
 - **The gateway's older rules** for proofs, seals and streams are as they were.
