@@ -37,6 +37,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Several providers behind one proxy](several-providers.md). Only the owner's names decide where a prompt goes.
 - [A wallet in a web page](web-wallet.md). Relays without preflights, and the choices behind the page.
 - [One simulation of an answer's whole way](journeys.md). The wallet's and the gateways' rules together, and two losses that it found.
+- [What testers found after 0.5.0](testers-after-0.5.0.md). Seven testers, and new bugs in every batch of fixes.
 - [The relay: spares, memory and threads](relay-under-strain.md). The nearest spare, true counts, and what a pause gains.
 - [The relay's sweep, and a relay under a rush](relay-sweep.md). One line for steady pieces, and why retries starved the links.
 - [A server says when repeats are of no use](rushes.md), so that a rush leaves no backlog.

@@ -1,0 +1,43 @@
+# What testers found after 0.5.0, and in its first fixes
+
+The testers are models. None had written the code or read the designs of the fixes, and each showed its finds on real processes, with a control.
+
+| Tester | Had | Found | Of rank 1 |
+|---|---|--:|--:|
+| The core, with a record against the promises | 0.5.0 | 4 | 2 |
+| Clients and connectors | 0.5.0 | 14 | 3 |
+| The operator's tools | 0.5.0 | 6 | 3 |
+| The first fixes of paying in and recovery | Those fixes | 5 | 3 |
+| The fixes of paid answers | Those fixes | 6 | 6 |
+| The bounds on uploads, claims and deposits | Those fixes | 2 | 0 |
+| The fixes of the wallet's commands, the meter and top-ups | Those fixes | 6 | 0 |
+
+Each that was fixed has [its file](bugs/README.md), and the others are in the [known issues](../docs/known-issues.md).
+Two have no file: `imported-wallet-cannot-allow` is open, and `large-answer-is-not-kept-for-the-promised-day` is [mended up to 32 MiB](bugs/full-gateway-drops-bytes-on-their-way.md).
+
+## What that showed
+
+- **Every batch of fixes had new bugs,** though each had passed its own model and its scripts. One let a caller read a whole download for a fiftieth of its price. Another listed a repaid debt again at the upgrade.
+- **Most lay at an edge that the fix had just made:** a charge that now depends on a cause, a node that now reads the chain, a queue that now has a limit.
+- **The three testers of 0.5.0 found 24 bugs in an hour,** after earlier ones had found over 70. So the list is far from complete.
+
+## What held
+
+- Two storms of 150 s with epochs of 10 s: of 1,648 calls no job ran twice, nor did any of 203 raced spends, and histories matched the audit. They had no cuts of the network, and judged 21 of the manual's 150 promises.
+- Seven random runs of operators' steps beside calls, with books that matched to the nano-dollar.
+- After the fixes, 2,821 calls amid rolls and killed relays, with both releases mixed: none was lost or ran twice.
+
+## Not settled
+
+A hot shard under sealing, pruning and 19 moves healed each time. But the lab's checker had been given a stale topology, stopped before its last replay, and reported 332 missing tickets and undecided vouchers.
+That stop would explain them, and not all were checked. Run it again before taking that case as held.
+
+## Checks that changed
+
+| Check | What changed, and why |
+|---|---|
+| `full-gateway-disk-charges-paused-download` | It waited for a healthy `status` with the disk full, and `status` now rightly names a gateway that cannot park. It allows that one problem. Its verdict is the same |
+| `fair-turns-starve-oldest-calls` | Its control served calls by a semaphore, which let new ones pass on a crowded machine: 69 s where order gives 36. It now has a queue |
+| The runner | A script that needs eight cores says so on a smaller machine, and fails nothing there |
+| The likeness test | It no longer kills its proxy, so nothing checks how a killed wallet's missing last request looks. A tester called that looser |
+| The table's test with no disk | It now lets refused answers overdraw the rows' memory, as the fix requires. A tester called that looser |
