@@ -105,6 +105,12 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The name of a top-up handed out an older allowance](order-of-a-top-up-hands-out-the-whole-allowance.md)
 - [A stock client paid again and again for a code that was owed](owed-code-is-paid-again.md)
 - [Prompts for one provider went to another](pinned-models-prompt-goes-to-default.md)
+- [A pin took the prompts of another version of its model](pin-takes-another-models-prompt.md)
+- [Pasted words were left for the shell](pasted-words-go-to-the-shell.md)
+- [An upgrade refused the repeat of an order](upgrade-refuses-an-orders-repeat.md)
+- [Another device's calls bring a top-up on the same day](todays-calls-elsewhere-set-off-top-up.md)
+- [A restored wallet skips one day's top-up](restored-wallet-skips-low-days-top-up.md)
+- [`spending` omits what open allowances have lately spent](spending-omits-open-allowances.md)
 - [Prices rose without consent, by settings that are no rate](prices-rise-without-consent.md)
 - [A query lost the id of what it asked for](query-loses-the-id-of-what-is-asked-for.md)
 - [A second device's deposit expired beside a wallet that kept renewing](renew-lets-other-devices-deposit-expire.md)

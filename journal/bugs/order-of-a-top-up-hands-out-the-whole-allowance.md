@@ -17,4 +17,4 @@ that a name's entry holds, of which only the lane is used, as a counter. The for
 
 **Test.** `the_name_of_a_top_up_never_passes_for_that_of_a_new_allowance_nor_the_reverse`, across two devices.
 
-**Cost and limits.** None for a call. If 0.5.0 made an allowance under a name and it has been topped up since, a repeat of that first order is refused. The refusal gives the number, for `allowances --export`.
+**Cost and limits.** None for a call. If 0.5.0 made an allowance under a name and it has been topped up since, a repeat of that first order is [known by its age](upgrade-refuses-an-orders-repeat.md), or else refused. The refusal gives the number, for `allowances --export`.

@@ -8,8 +8,8 @@ use quietmeter_protocol::Dollars;
 use quietmeter_wallet::{Entry, Event, Options, Wallet};
 use serde::Serialize;
 
-use super::print;
 use super::show::time;
+use super::{print, say};
 use crate::providers::{Name, Providers};
 
 #[derive(Debug, clap::Args)]
@@ -138,8 +138,14 @@ impl SpendingArgs {
         let mut sums = BTreeMap::<Vec<_>, Sum>::new();
         for name in &providers.among(chosen)? {
             let wallet = Wallet::open_with(&providers.dir_of(name), options.clone())?;
-            let entries =
-                net_of_returns(wallet.history().await?, wallet.left_in_allowances().await?);
+            let in_allowances = wallet.left_in_allowances().await?;
+            if in_allowances > 0 {
+                say(&format!(
+                    "holders of {name}'s open allowances may have spent up to {} more than this shows",
+                    Dollars(in_allowances.into())
+                ));
+            }
+            let entries = net_of_returns(wallet.history().await?, in_allowances);
             let recent =
                 entries.iter().filter(|it| Some(Duration::from_millis(it.at)) >= self.since);
             for (entry, sum) in recent.filter_map(|it| Some((it, Sum::of(it)?))) {

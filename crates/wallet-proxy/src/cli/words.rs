@@ -7,6 +7,7 @@ use anyhow::{Context, bail, ensure};
 use quietmeter_wallet::hosting::{status_of, words_of};
 use quietmeter_wallet::{BadWords, Error, Event, Options, Setup, Wallet, Words};
 use quietmeter_wallet_core::words::{COUNT, MAX_BYTES};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use zeroize::Zeroizing;
 
 use super::show::show_balance;
@@ -79,6 +80,21 @@ fn section<'a>(text: &'a str, name: &Name) -> anyhow::Result<&'a str> {
     Ok(own[0].1)
 }
 
+/// Whether the last wallet in what [`show_all`] has printed still lacks words.
+fn ends_inside_a_section(text: &str) -> bool {
+    text.rsplit_once(HEADING).is_some_and(|(_, last)| {
+        let words = last.split_once('\n').map_or("", |it| it.1);
+        matches!(Words::parse(words), Err(BadWords::Count(..COUNT)))
+    })
+}
+
+/// Whether the terminal has another line at once. What is left unread there goes to the shell, and into its history.
+fn is_more_pasted() -> bool {
+    let (stdin, patience) = (io::stdin(), Timespec { tv_sec: 0, tv_nsec: 300_000_000 });
+    let mut watched = [PollFd::new(&stdin, PollFlags::IN)];
+    poll(&mut watched, Some(&patience)).is_ok() && watched[0].revents().contains(PollFlags::IN)
+}
+
 /// A person's words end with the last, and a file's with the file.
 fn read(name: &Name) -> anyhow::Result<Words> {
     let is_typed = io::stdin().is_terminal();
@@ -89,12 +105,16 @@ fn read(name: &Name) -> anyhow::Result<Words> {
     }
     loop {
         let has_ended = stdin.read_until(b'\n', &mut bytes).context("cannot read stdin")? == 0;
-        if !has_ended && !is_typed {
+        if !has_ended && (!is_typed || is_more_pasted()) {
             continue;
         }
         // UTF-16, which some editors save, has a zero beside each letter.
         bytes.retain(|byte| *byte != 0);
-        match Words::parse(section(&String::from_utf8_lossy(&bytes), name)?) {
+        let text = String::from_utf8_lossy(&bytes);
+        if !has_ended && ends_inside_a_section(&text) {
+            continue;
+        }
+        match Words::parse(section(&text, name)?) {
             Err(BadWords::Count(..COUNT)) if !has_ended => {}
             words => return Ok(words?),
         }
@@ -120,4 +140,20 @@ pub(super) async fn recover(
              the order of the words");
     }
     show_balance(&wallet, balance, false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_paste_is_not_judged_before_its_last_wallet_is_whole() {
+        let words = |count| "abandon\n".repeat(count);
+        let first = format!("{HEADING}default https://a\n");
+        let second = format!("{first}{}{HEADING}acme https://b\n", words(COUNT));
+        assert!(ends_inside_a_section(&first));
+        assert!(ends_inside_a_section(&format!("{second}{}", words(COUNT - 1))));
+        assert!(!ends_inside_a_section(&format!("{second}{}", words(COUNT))));
+        assert!(!ends_inside_a_section(&words(1)));
+    }
 }

@@ -234,7 +234,10 @@ async fn attend(wallet: &Wallet, count: &mut Count) -> Result<()> {
             }
             Ending::CodeIsSpoilt(cause) => anyhow::bail!(cause),
             // Another copy has made this one: just now, or on a day that this copy knows nothing of.
-            Ending::NonceIsUsed if is_paid_today(wallet).await? => return Ok(()),
+            Ending::NonceIsUsed if is_paid_today(wallet).await? => {
+                say("the automatic top-up skips today, since it has found another copy's payment");
+                return Ok(());
+            }
             Ending::NonceIsUsed => {}
         }
     }

@@ -8,6 +8,9 @@ use quietmeter_meter::scan::{entries, items, value_len};
 
 /// The steps of a path that a model's name follows, in the vendors' APIs.
 const BEFORE_A_MODEL: [&str; 4] = ["/models/", "/model/", "/deployments/", "/engines/"];
+/// The methods of one word that follow a model's name and a colon. Those of several are known by their camel case.
+const PLAIN_VERBS: [&str; 7] =
+    ["classify", "count", "embed", "explain", "generate", "predict", "regress"];
 /// Gemini writes this before a model's name in a body too.
 const COLLECTION: &str = "models/";
 
@@ -45,10 +48,21 @@ impl Mention {
     /// What the model may be called. A path may go on with a verb, as in `big:count` or `big/chat/completions`.
     pub fn readings(&self) -> impl Iterator<Item = String> {
         let text = &*self.model;
-        let ends = text.rfind(':').into_iter().chain(text.rmatch_indices('/').map(|it| it.0));
+        let verb = text.rfind(':').filter(|at| is_verb(&text[at + 1..]));
+        let ends = verb.into_iter().chain(text.rmatch_indices('/').map(|it| it.0));
         let shorter = ends.filter(|_| self.place == Place::Path).map(|end| &text[..end]);
         let longer = self.is_in_collection.then(|| format!("{COLLECTION}{text}"));
         longer.into_iter().chain([text].into_iter().chain(shorter).map(Into::into))
+    }
+}
+
+/// Whether this is a method, such as `generateContent`. A version or a tag, as in `claude-v2:1` or `llama3:latest`, is part of the name.
+fn is_verb(text: &str) -> bool {
+    let (first, rest) =
+        text.split_at(text.find(|it: char| !it.is_ascii_lowercase()).unwrap_or(text.len()));
+    match rest {
+        "" => PLAIN_VERBS.contains(&first),
+        _ => !first.is_empty() && rest.chars().all(|it| it.is_ascii_alphabetic()),
     }
 }
 
