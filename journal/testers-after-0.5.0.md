@@ -27,6 +27,24 @@ Two have no file: `imported-wallet-cannot-allow` is open, and `large-answer-is-n
 - Seven random runs of operators' steps beside calls, with books that matched to the nano-dollar.
 - After the fixes, 2,821 calls amid rolls and killed relays, with both releases mixed: none was lost or ran twice.
 
+## What the fixes cost a call
+
+All were timed together: 0.5.0 against 64c517e9, in turn, on 32 idle cores of an AMD EPYC with no IFMA. Both were built with no LTO and had the newer lab. No run was void, and no call failed.
+
+```sh
+quietmeter-lab bench --servers PROGRAM --workload crates/lab/workloads/sealed.toml --rate 4000 --duration 5s --json
+quietmeter-lab wallet --cpus 0-3 --only stream PROGRAM
+```
+
+| Three runs of each | 0.5.0 | With the fixes |
+|---|--:|--:|
+| Servers, µs of CPU for a short call | 1,359; 1,562; 1,510 | 1,598; 1,619; 1,480 |
+| Relay, µs | 215; 238; 232 | 242; 250; 232 |
+| p99 of the added wait, ms | 25.7; 24.2; 23.8 | 24.2; 24.3; 25.5 |
+| One proxy with eight apps, calls a second | 335; 308; 317 | 324; 299; 304 |
+
+The medians are 4 to 6% worse, each just outside the old range, and the wait is the same. That is not traced to any one fix. A run of paced chat gave no report on either side, perhaps because it was given only a minute.
+
 ## Not settled
 
 A hot shard under sealing, pruning and 19 moves healed each time. But the lab's checker had been given a stale topology, stopped before its last replay, and reported 332 missing tickets and undecided vouchers.
@@ -40,4 +58,8 @@ That stop would explain them, and not all were checked. Run it again before taki
 | `fair-turns-starve-oldest-calls` | Its control served calls by a semaphore, which let new ones pass on a crowded machine: 69 s where order gives 36. It now has a queue |
 | The runner | A script that needs eight cores says so on a smaller machine, and fails nothing there |
 | The likeness test | It no longer kills its proxy, so nothing checks how a killed wallet's missing last request looks. A tester called that looser |
+| The shelf's test | It no longer checks that a record is written once, since the shelf no longer looks for an earlier copy |
+| The Kubernetes test | It no longer covers a revocation that only `operator/` knows of |
+| `is_later`, of the simulated operator | It restores again in one more case, which could hide a stall. A reviewer would compare with `(version, !map.is_restoring())` |
+| The x402 test, and a crossing's | The first no longer covers `--card` or a bare repeat. The second no longer bounds what `renew` downloads |
 | The table's test with no disk | It now lets refused answers overdraw the rows' memory, as the fix requires. A tester called that looser |

@@ -608,3 +608,4 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A stopping gateway cancelled a running job, and charged for it](stopping-gateway-destroys-paid-job.md)
 - [A tunnel's close confirmed an answer that it had not delivered](tunnels-close-confirms-answer.md)
 - [A hung disk or a deleted directory stopped parking, unseen](troubled-disk-stops-parking.md)
+- [`wallet run` aborted after its command had ended](run-aborts-as-it-ends.md)

@@ -51,9 +51,9 @@ enum Lab {
     Quietmeter(quietmeter::Cli),
 }
 
-fn main() -> std::process::ExitCode {
+fn main() {
     quietmeter::process::raise_file_limit();
-    quietmeter::exit_code(run(Lab::parse(), Program::current(&["quietmeter"])))
+    quietmeter::exit(run(Lab::parse(), Program::current(&["quietmeter"])))
 }
 
 fn run(lab: Lab, program: Program) -> Result<()> {

@@ -1,7 +1,5 @@
 //! The command line.
 
-use std::process::ExitCode;
-
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
@@ -65,16 +63,16 @@ impl Cli {
 /// Of a store process that must not be started again. `ops/quietmeter@.service` names it too.
 const SUPERSEDED: u8 = 78;
 
-/// Prints a failure with its causes.
-pub fn exit_code(outcome: Result<()>) -> ExitCode {
+/// Prints a failure with its causes, and ends the process.
+pub fn exit(outcome: Result<()>) -> ! {
     let code = match &outcome {
         Ok(()) => 0,
         Err(error) if error.is::<quietmeter_store::Superseded>() => SUPERSEDED,
         Err(_) => 1,
     };
-    log::finish(move || std::process::exit(code.into()));
+    log::finish(move || quietmeter_wallet_proxy::exit(code.into()));
     if let Err(error) = outcome {
         output::note(format_args!("error: {}", output::explain(&error)));
     }
-    code.into()
+    quietmeter_wallet_proxy::exit(code.into())
 }

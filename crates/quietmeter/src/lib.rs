@@ -13,4 +13,4 @@ pub mod operator;
 mod output;
 pub mod process;
 
-pub use cli::{Cli, exit_code};
+pub use cli::{Cli, exit};

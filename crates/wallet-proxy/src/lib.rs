@@ -8,3 +8,4 @@ mod serve;
 mod unix;
 
 pub use serve::{Access, Proxy, Token};
+pub use unix::exit;

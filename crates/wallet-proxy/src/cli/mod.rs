@@ -428,7 +428,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             let wallets = &proxy::open(providers, chosen, limits.apply(options)).await?;
             let status = proxy::run(wallets, &command).await;
             proxy::finish_stops(wallets).await;
-            std::process::exit(status?)
+            crate::exit(status?)
         }
     }
 }

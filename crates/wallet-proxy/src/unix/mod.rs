@@ -82,8 +82,16 @@ impl Interrupts {
     /// A shell ends its script only if the command has died of the signal.
     pub fn die_of(signal: i32) -> ! {
         let _ = signal_hook::low_level::emulate_default_handler(signal);
-        std::process::exit(128 + signal)
+        exit(128 + signal)
     }
+}
+
+/// Ends the process while other threads may still be working.
+///
+/// [`std::process::exit`] would run aws-lc's destructor, after which any thread that draws a random number aborts.
+pub fn exit(status: i32) -> ! {
+    _ = io::Write::flush(&mut io::stdout());
+    signal_hook::low_level::exit(status)
 }
 
 /// An idle process in this one's group. Nothing in a signal says whether it was sent to the whole
