@@ -98,6 +98,12 @@ impl Fields {
         let start = body.windows(field.len()).position(|it| it == field).map(|at| at + field.len());
         let cache_salt = start.map(|at| Vec::from_iter(body.drain(at..at + 32)));
         let mut cache_salt = cache_salt.map(|digits| hex::decode(digits).expect("it is hex"));
+        // The last request follows the body, and names the same gateway again. That is compared as "host".
+        if let Some(host) = head.headers.iter().find(|it| it.name == "host") {
+            let again = [b"\r\nhost: ", host.value, b"\r\n"].concat();
+            let at = body.windows(again.len()).rposition(|it| it == again);
+            at.into_iter().for_each(|at| _ = body.splice(at..at + again.len(), *b"\r\nhost\r\n"));
+        }
         self.plain(format!("{kind}: body"), body);
         for httparse::Header { name, value } in head.headers.iter() {
             match *name {
