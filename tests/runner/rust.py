@@ -27,7 +27,8 @@ MOST_SECONDS = {Kind.TIMED: 720, Kind.HEAVY: 1800, Kind.PURE: 3600}
 
 
 def judge(status: int, output: str) -> Verdict:
-    if status == 0 and not re.search(r"test result: ok\. [1-9]\d* passed", output):
+    # The counts are one write. A node that is still stopping can log between them and the words before.
+    if status == 0 and not re.search(r"\. [1-9]\d* passed; 0 failed;", output):
         return Verdict(False, "it ended without a result")
     return by_status(status, output)
 
