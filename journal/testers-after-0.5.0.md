@@ -59,6 +59,7 @@ That stop would explain them, and not all were checked. Run it again before taki
 | The runner | A script that needs eight cores says so on a smaller machine, and fails nothing there |
 | The runner's verdict | A stopping node logged in the middle of a passed test's last line, and the runner found no result. It now reads only the counts |
 | `wide-look-up-misses-the-homes-record` | It needs a call whose shard is out of reach, and once none of ten had one. Such a scene is now staged anew. A verdict is never tried twice |
+| One connection for each request | The stand-in now and then reads a wallet's constant last request before the close, and counted it as a second request. That one is left out |
 | The likeness test | It no longer kills its proxy, so nothing checks how a killed wallet's missing last request looks. A tester called that looser |
 | The likeness test's fields | A wallet's last request counted as part of the body, and names a gateway that is drawn at random. So a few calls that all went to one gateway failed the test. That name must now equal the request's own, and is compared with it |
 | The shelf's test | It no longer checks that a record is written once, since the shelf no longer looks for an earlier copy |

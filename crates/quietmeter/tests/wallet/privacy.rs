@@ -120,7 +120,11 @@ async fn requests_carry_nothing_of_the_app_and_the_tree_costs_under_a_megabyte()
     let tree_bytes: usize = tiles.map(|seen| seen.reply_bytes).sum();
     println!("{tree_bytes} bytes of tree for a first call, with 10,000 deposits since the code");
     assert!((400_000..1_000_000).contains(&tree_bytes));
-    assert_eq!(seen.iter().map(|seen| seen.connection).collect::<BTreeSet<_>>().len(), seen.len());
+    // Only the last request, which every wallet sends alike (A9), shares a connection with another.
+    let own = seen.iter().filter(|it| {
+        (it.request.method().as_str(), it.request.uri().path()) != ("HEAD", DEPLOYMENT_PATH)
+    });
+    assert_eq!(own.clone().map(|it| it.connection).collect::<BTreeSet<_>>().len(), own.count());
     for request in seen.iter().map(|seen| &seen.request) {
         assert!(
             !format!("{request:?}").contains("MARK")
